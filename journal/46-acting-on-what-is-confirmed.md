@@ -51,6 +51,7 @@ Only the last blocks before a change of rules can be unconfirmed there, so only 
 The judge fails a run if both branches are confirmed or signed for, or a request is paid on both. Three planted bugs show that it can: no poll for the old key, a lower threshold standing for a higher, and a relief at the activation.
 
 `cluster/confirmation` has real processes, with clients that believe only gateways. The usual recorder reads the replicas, and would follow a losing branch.
+Its test of a slow log first paused two of four replicas, and failed: a read also wants the heads of n − f replicas. That is more than a slow log, so the test now holds the links between the replicas.
 
 ### Fault tests that changed
 

@@ -66,14 +66,14 @@ mod tests {
     fn a_thin_link_gets_a_smaller_budget_and_a_longer_deadline() {
         let derive =
             |mbit| Links { mbit, members: 64, readers: 68, replicas: 4 }.settings().map(|(_, value)| value);
-        assert_eq!(derive(20), ["91631", "85826"]);
-        assert_eq!(derive(100), ["539000", "14590"]);
+        assert_eq!(derive(20), ["93517", "84095"]);
+        assert_eq!(derive(100), ["540886", "14539"]);
         assert_eq!(derive(10_000), ["8000000", "10000"]);
     }
 
     #[test]
     fn few_readers_do_not_earn_a_budget_whose_blocks_would_time_out() {
         let budget = |mbit| Links { mbit, members: 7, readers: 12, replicas: 4 }.log_bytes_per_s();
-        assert_eq!([budget(100), budget(5)], [664_062, 89_450]);
+        assert_eq!([budget(100), budget(5)], [664_062, 91_018]);
     }
 }

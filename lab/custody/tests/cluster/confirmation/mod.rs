@@ -11,7 +11,7 @@ use federation::{Amount, Epoch};
 use gateway::api::SignedRequest;
 use harness::{Devnet, Options, PATIENCE, Role, Rotation, devnet::Metrics, eventually};
 use ledger::sim::nobody;
-use replicas::Backup;
+use replicas::{Backup, PeerLinks};
 use tokio::{task::block_in_place, time::sleep};
 
 use crate::{CUSTODY, json};
@@ -196,9 +196,13 @@ async fn with_too_few_signers_nothing_is_acknowledged_until_they_return() -> Res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn reads_go_on_while_blocks_are_twenty_seconds_apart() -> Result<()> {
-    let (devnet, clients) = under_load(0).await?;
+    let devnet = Devnet::scratch(CUSTODY, &Options { gateways: 2, ..Options::quick() })?;
+    let links = PeerLinks::insert(&devnet)?;
+    devnet.up().await?;
+    let clients = Clients::start(&devnet)?;
+    clients.are_served_by(0).await?;
     let (gateway, account) = (devnet.gateway(0), devnet.depositors()?.account(0));
-    ["b3", "b4"].into_iter().try_for_each(|replica| devnet.pause(replica))?;
+    links.set_open(false);
     let is_far_apart =
         async || Ok(gateway.status().await.ok().filter(|it| it.log_stalled_ms >= Some(20_000)));
     let position = eventually("the log to stand still", is_far_apart).await?.position;
@@ -207,7 +211,7 @@ async fn reads_go_on_while_blocks_are_twenty_seconds_apart() -> Result<()> {
         assert_eq!(read.position, position);
     }
     assert!(position >= clients.acknowledged_up_to(0).max(clients.acknowledged_up_to(1)));
-    ["b3", "b4"].into_iter().try_for_each(|replica| devnet.resume(replica))?;
+    links.set_open(true);
     clients.are_served_by(0).await?;
     clients.finish(&devnet).await
 }

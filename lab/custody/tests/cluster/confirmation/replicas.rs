@@ -3,11 +3,13 @@
 use std::{
     fs,
     path::Path,
+    pin::pin,
     process::{Child, Command, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
 use harness::{Devnet, Role};
+use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, task::JoinSet};
 
 /// Copies of the replicas' folders, as they all were at one moment.
 pub struct Backup<'a> {
@@ -84,6 +86,59 @@ impl Twins {
 /// From its next start, this node reaches the originals again.
 pub fn release(devnet: &Devnet, node: &str) -> Result<()> {
     devnet.configure(node, |config| set_replicas(config, &toml::Table::new()))
+}
+
+/// The links between the replicas. Their clients reach them whatever these do.
+pub struct PeerLinks {
+    is_open: watch::Sender<bool>,
+    _relays: JoinSet<()>,
+    _ports: service::Ports,
+}
+
+impl PeerLinks {
+    /// The replicas use them from their next start.
+    pub fn insert(devnet: &Devnet) -> Result<Self> {
+        let replicas: Vec<_> = devnet.with_role(Role::Bulletin).collect();
+        let (ports, is_open) = (service::free_ports(replicas.len())?, watch::Sender::new(true));
+        let (mut relays, mut peers) = (JoinSet::new(), toml::Table::new());
+        for (index, replica) in replicas.iter().enumerate() {
+            peers.insert(replica.name.clone(), ports.address(index).to_string().into());
+            let (listener, target) =
+                (service::bind(ports.address(index))?, replica.address(replica.ports[0]));
+            let is_open = is_open.subscribe();
+            relays.spawn(async move {
+                let mut connections = JoinSet::new();
+                while let Ok((caller, _)) = listener.accept().await {
+                    connections.spawn(relay(caller, target.clone(), is_open.clone()));
+                }
+            });
+        }
+        for replica in replicas {
+            devnet.configure(&replica.name, |config| {
+                config.insert("peers".into(), peers.clone().into());
+                Ok(())
+            })?;
+        }
+        Ok(Self { is_open, _relays: relays, _ports: ports })
+    }
+
+    /// Holds all traffic back, or lets it go on.
+    pub fn set_open(&self, is_open: bool) {
+        self.is_open.send_replace(is_open);
+    }
+}
+
+async fn relay(mut caller: TcpStream, target: String, mut is_open: watch::Receiver<bool>) -> Result<()> {
+    let mut replica = TcpStream::connect(target).await?;
+    [&caller, &replica].into_iter().try_for_each(|end| end.set_nodelay(true))?;
+    let mut copy = pin!(copy_bidirectional(&mut caller, &mut replica));
+    loop {
+        is_open.wait_for(|is_open| *is_open).await?;
+        tokio::select! {
+            ended = &mut copy => return Ok(ended.map(drop)?),
+            _ = is_open.changed() => {}
+        }
+    }
 }
 
 struct Process(Child);
