@@ -57,6 +57,8 @@ pub struct Report {
     pub continued_from: Position,
     /// The last block that was applied.
     pub position: Position,
+    /// The last block that the members' reports on this log confirm. A later one could still be on a losing branch.
+    pub confirmed_to: Position,
     /// Whether a live audit found the log standing still, or heard too few replicas. Those that did not answer may then have more of it.
     pub may_be_old: bool,
     /// Every activated epoch, as the gateway shows it.
@@ -178,6 +180,7 @@ fn audit(
         differing: state.dissenters().map(|card| card.name.clone()).collect(),
         continued_from,
         position: state.position(),
+        confirmed_to: state.confirmed_by_reports(),
         may_be_old: false,
         epochs: EpochView::all(state),
         counts: auditor.counts(),
