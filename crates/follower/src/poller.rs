@@ -176,7 +176,7 @@ impl Poller {
         {
             self.unconfirmed.push_back((goal, now()));
         }
-        self.open_since.retain(|poll| is_near && *poll > known.fresh);
+        self.open_since.retain(|poll| *poll > known.fresh);
         let is_polling = self.shared.is_confirming || !self.unconfirmed.is_empty();
         known.polling_since = is_polling.then(|| known.polling_since.unwrap_or_else(now));
         if !is_polling {

@@ -39,6 +39,10 @@ impl Admission for ByPrefix {
         }
     }
 
+    fn is_from_member(&self, _key: &[u8; 32], _message: &[u8], _signature: &[u8; 64]) -> bool {
+        true
+    }
+
     fn urgent(&self) -> bool {
         false
     }

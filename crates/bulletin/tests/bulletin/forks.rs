@@ -1,53 +1,101 @@
-//! The forks that no rule of the replicas can prevent. `journal/bugs/01-old-disks-fork-the-log.md` shows why.
+//! The forks that no rule of the replicas can prevent, and that the members make harmless.
+//! `journal/bugs/01-old-disks-fork-the-log.md` shows why they cannot be prevented.
 //!
-//! Each test first checks that a reader of the old history halts on the new one, and then fails as expected.
+//! Each test checks that the fork has really come about, and that no gateway is shown a block of the other branch.
 
 use bulletin::{Block, Cluster, Reader};
+use follower::Doubt;
 
 use crate::{
-    load::{eventually, override_until_voting, until_it_awaits_only, until_voting},
+    load::{eventually, override_until_voting, until, until_it_awaits_only, until_voting},
+    members::Members,
     testnet::{NOWHERE, Testnet, relay::Route},
     witnesses::{append, found, make_a_keeper, roll_back, wipe, without},
 };
 
-/// `before` ends with an entry that was confirmed, and `cluster` must still have it.
-async fn assert_kept(before: &[Block], cluster: &Cluster) {
-    let after = append(cluster).await;
-    let is_kept = after.starts_with(before);
-    if !is_kept {
-        let last = before.last().unwrap();
-        let mut reader = Reader::new(cluster.clone(), Some((last.height, last.hash)));
-        let halt = eventually("a reader to halt", reader.next()).await;
-        assert!(halt.is_err() && !reader.is_caught_up(), "a reader went on across the fork");
-    }
-    assert!(is_kept, "a confirmed entry is gone from the log");
+/// Grows `cluster`'s log beyond `before`, which it must not extend. A bare reader of the old history halts on it.
+async fn assert_forked(before: &[Block], cluster: &Cluster) {
+    let last = before.last().unwrap();
+    assert!(!append(cluster).await.starts_with(before), "the log has not forked");
+    let mut reader = Reader::new(cluster.clone(), Some((last.height, last.hash)));
+    let halt = eventually("a reader to halt", reader.next()).await;
+    assert!(halt.is_err() && !reader.is_caught_up(), "a reader went on across the fork");
+}
+
+/// The members come back to a log that has lost a confirmed entry. They stay on their branch, and nothing of the other is shown.
+/// Once the replicas have been emptied, the members give them the true log back.
+async fn assert_outlived(before: &[Block], mut net: Testnet, mut members: Members) {
+    assert_forked(before, &net.cluster).await;
+    members.start_all(&net.cluster).await;
+    let wiped = members.gateway(&net.cluster).await;
+    until("every member to raise the alarm", || {
+        members.progress().all(|member| matches!(member.doubt(), Some(Doubt::Forked(_))))
+    })
+    .await;
+    until("the gateway to miss the members", || wiped.progress.doubt().is_some()).await;
+    assert!(!wiped.progress.is_caught_up() && wiped.present_within(3).await.is_none());
+    members.assert_one_history();
+
+    net.running().into_iter().for_each(|index| net.kill(index));
+    (0..4).for_each(|index| wipe(&net, index));
+    net.start_all();
+    assert!(members.confirm_an_entry(&wiped, &net.cluster).await.starts_with(before));
+    members.assert_one_history();
+}
+
+/// Only the members have the confirmed entry then. Gives the log up to it.
+async fn lose_an_entry(net: &mut Testnet, members: &mut Members) -> Vec<Block> {
+    members.start_all(&net.cluster).await;
+    let gateway = members.gateway(&net.cluster).await;
+    make_a_keeper(net, 3, 0).await;
+    net.kill(3);
+    net.resume(0);
+    let before = members.confirm_an_entry(&gateway, &net.cluster).await;
+    net.kill_all();
+    (0..3).for_each(|index| roll_back(net, index));
+    before
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed entry is gone from the log")]
-async fn known_bug_01_an_entry_outlives_the_disks_of_all_replicas_that_had_it() {
-    let mut net = found(Testnet::new(4)).await;
-    make_a_keeper(&net, 3, 0).await;
-    net.kill(3);
-    net.resume(0);
-    let before = append(&net.cluster).await;
-    net.kill_all();
-    (0..3).for_each(|index| roll_back(&net, index));
+async fn a_confirmed_entry_outlives_the_disks_of_all_replicas_that_had_it() {
+    let mut net = Testnet::new(4);
+    let mut members = Members::of(&mut net);
+    let mut net = found(net).await;
+    let before = lose_an_entry(&mut net, &mut members).await;
+    members.stop_all();
     net.start_all();
-    assert_kept(&before, &net.cluster).await;
+    assert_outlived(&before, net, members).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_keep_running_give_old_disks_the_entry_back_and_the_log_goes_on() {
+    let mut net = Testnet::new(4);
+    let mut members = Members::of(&mut net);
+    let mut net = found(net).await;
+    let before = lose_an_entry(&mut net, &mut members).await;
+    net.start_all();
+    let gateway = members.gateway(&net.cluster).await;
+    assert!(members.confirm_an_entry(&gateway, &net.cluster).await.starts_with(&before));
+    members.assert_one_history();
 }
 
 /// Replica 0 lies: it denies its last votes, and calls itself a witness. An old disk and an override make it do just that.
 /// Replica 1 has forgotten, replica 2 was cut off, and replica 3 is now down.
 async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
     let (mut net, route) = (Testnet::new(4), Route::new(0));
+    let mut members = Members::of(&mut net);
     net.route_peers_of(2, &route);
     net.route_clients_of(2, &route);
     let mut net = found(net).await;
+    members.start_all(&without(&net.cluster, 2)).await;
+    let gateway = members.gateway(&without(&net.cluster, 2)).await;
     make_a_keeper(&net, 2, 3).await;
     route.cut(true);
     net.resume(3);
-    let before = append(&without(&net.cluster, 2)).await;
+    let before = members.confirm_an_entry(&gateway, &without(&net.cluster, 2)).await;
+    // They would show the replicas what those have lost.
+    members.stop_all();
+    drop(gateway);
     [0, 1, 3].into_iter().for_each(|index| net.kill(index));
     // What is still on its way to replica 2 is lost.
     route.hang_up();
@@ -58,18 +106,16 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
     // If it had not heard replica 2, it could contradict a vote that replica 2 holds, and be banned.
     until_it_awaits_only(&net, 0, "b3").await;
     override_until_voting(&net, &[0], 2).await;
-    assert_kept(&before, &net.cluster).await;
+    assert_outlived(&before, net, members).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed entry is gone from the log")]
-async fn known_bug_01_an_entry_outlives_a_liar_and_an_old_disk_while_its_third_voter_is_down() {
+async fn a_confirmed_entry_outlives_a_liar_and_an_old_disk_while_its_third_voter_is_down() {
     a_liar_denies_an_entry(roll_back).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed entry is gone from the log")]
-async fn known_bug_01_an_entry_outlives_a_liar_and_an_empty_disk_while_its_third_voter_is_down() {
+async fn a_confirmed_entry_outlives_a_liar_and_an_empty_disk_while_its_third_voter_is_down() {
     a_liar_denies_an_entry(wipe).await;
 }
 
@@ -82,14 +128,15 @@ async fn a_liars_silence_does_not_stop_the_log_when_a_disk_is_replaced() {
     net.kill(1);
     wipe(&net, 1);
     net.start(1);
-    assert_kept(&before, &net.cluster).await;
+    assert!(append(&net.cluster).await.starts_with(&before));
 }
 
 /// Replicas 0 and 1 run twice. After a split, the first runs are with replica 2, and the second with replica 3.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed entry is gone from the log")]
-async fn known_bug_03_two_replicas_that_run_twice_fork_nothing() {
+async fn two_replicas_that_run_twice_get_only_one_branch_confirmed() {
     let (mut net, mut twins) = (Testnet::new(4), Testnet::new(4));
+    let mut members = Members::of(&mut net);
+    twins.set_namespace(net.cluster.namespace);
     let [old_peers, old_clients, new_peers] = [0; 3].map(Route::new);
     new_peers.cut(true);
     net.route_peers_of(3, &old_peers);
@@ -117,6 +164,30 @@ async fn known_bug_03_two_replicas_that_run_twice_fork_nothing() {
     old_clients.cut(true);
     new_peers.cut(false);
     net.resume(2);
-    let before = append(&without(&net.cluster, 3)).await;
-    assert_kept(&before, &without(&twins.cluster, 2)).await;
+    let (first, mut second) = (without(&net.cluster, 3), without(&twins.cluster, 2));
+    let before = append(&first).await;
+    assert_forked(&before, &second).await;
+
+    // Member 0 runs twice too, and member 3 is on the second side, which is still one short of a quorum.
+    for (run, member, side) in
+        [(0, 0, &first), (1, 1, &first), (2, 2, &first), (3, 3, &second), (4, 0, &second)]
+    {
+        members.start(run, member, side).await;
+    }
+    let (way_out, confirming) = (Route::new(0), members.gateway(&first).await);
+    way_out.cut(true);
+    second.replicas[2].client_address.clone_from(&net.cluster.replicas[2].client_address);
+    way_out.divert(&mut second.replicas[2].client_address);
+    let astray = members.gateway(&second).await;
+    assert!(members.confirm_an_entry(&confirming, &first).await.starts_with(&before));
+    let too_few = Some(Doubt::TooFew { answered: 2, needed: 3 });
+    until("the second side to be two members", || astray.progress.doubt() == too_few).await;
+    assert!(astray.present_within(3).await.is_none());
+    members.assert_one_history();
+
+    // The split ends. No process does, the first side goes on, and the other gateway comes over to it.
+    [&way_out, &old_clients].into_iter().for_each(|route| route.cut(false));
+    until("a replica to see the fork", || net.log(2).contains("on another branch")).await;
+    assert!(members.confirm_an_entry(&astray, &first).await.starts_with(&before));
+    members.assert_one_history();
 }

@@ -37,6 +37,13 @@ enum Lie {
     RefusesEverything,
 }
 
+/// What a liar has been asked for, and has done.
+#[derive(Default)]
+struct Counts {
+    feeds: AtomicUsize,
+    false_answers: AtomicUsize,
+}
+
 impl Lie {
     /// Alters one of the honest replica's responses, or swallows it.
     async fn tell(self, mut frame: Vec<u8>) -> Option<Vec<u8>> {
@@ -73,7 +80,7 @@ impl Lie {
         }
     }
 
-    async fn serve(self, client: TcpStream, replica: Setup, feeds: Arc<AtomicUsize>) -> io::Result<()> {
+    async fn serve(self, client: TcpStream, replica: Setup, counts: Arc<Counts>) -> io::Result<()> {
         let (address, challenge) = (replica.config.client_listen.unwrap(), std::sync::Mutex::new(Vec::new()));
         let (mut requests, to_client) = client.into_split();
         let (mut responses, mut to_replica) = TcpStream::connect(address).await?.into_split();
@@ -81,12 +88,15 @@ impl Lie {
         let up = async {
             loop {
                 let request = frames::receive(&mut requests).await?;
-                feeds.fetch_add((request[0] == FOLLOW).into(), Ordering::Relaxed);
+                counts.feeds.fetch_add((request[0] == FOLLOW).into(), Ordering::Relaxed);
                 if let [ASK_HEAD, asked @ ..] = &request[..] {
                     *challenge.lock().unwrap() = asked.to_vec();
                 }
                 match self.answer(&request) {
-                    Some(answer) => frames::send(&mut *to_client.lock().await, &answer).await?,
+                    Some(answer) => {
+                        frames::send(&mut *to_client.lock().await, &answer).await?;
+                        counts.false_answers.fetch_add(1, Ordering::Relaxed);
+                    }
                     None => frames::send(&mut to_replica, &request).await?,
                 }
             }
@@ -110,15 +120,15 @@ impl Lie {
     }
 
     /// The cluster with replica 0 lying. The others are further away, so that readers prefer the liar.
-    fn cluster(self, net: &Testnet) -> (Cluster, Arc<AtomicUsize>) {
-        let (mut cluster, feeds) = (net.cluster.clone(), Arc::new(AtomicUsize::new(0)));
-        let (replica, count) = (net.setups[0].clone(), feeds.clone());
+    fn cluster(self, net: &Testnet) -> (Cluster, Arc<Counts>) {
+        let (mut cluster, counts) = (net.cluster.clone(), Arc::<Counts>::default());
+        let (replica, count) = (net.setups[0].clone(), counts.clone());
         cluster.replicas[0].client_address =
             relay::listen(move |client| self.serve(client, replica.clone(), count.clone()));
         cluster.replicas[1..]
             .iter_mut()
             .for_each(|replica| Route::new(100).divert(&mut replica.client_address));
-        (cluster, feeds)
+        (cluster, counts)
     }
 }
 
@@ -137,9 +147,9 @@ async fn readers_get_the_true_log_whatever_their_source_feeds_them() {
         Drips,
     ];
     let seen = futures::future::join_all(lies.map(async |lie| {
-        let (cluster, feeds) = lie.cluster(&net);
+        let (cluster, counts) = lie.cluster(&net);
         let (mut reader, mut blocks) = (Reader::new(cluster, None), Vec::new());
-        until("the reader to follow the liar", || feeds.load(Ordering::Relaxed) > 0).await;
+        until("the reader to follow the liar", || counts.feeds.load(Ordering::Relaxed) > 0).await;
         let goal = load.height() + 40;
         eventually(&format!("a reader to leave a replica that {lie:?}"), async {
             while (blocks.len() as u64) < goal.max(load.height()) - 8 {
@@ -179,7 +189,9 @@ async fn a_liar_signs_its_heads_as_the_documents_say() {
 async fn writers_believe_neither_a_false_final_nor_a_false_refusal() {
     for lie in [Lie::CallsEverythingFinal, Lie::RefusesEverything] {
         let net = Testnet::started(4);
-        Load::start(&lie.cluster(&net).0).await.check(&net).await;
+        let (cluster, counts) = lie.cluster(&net);
+        Load::start(&cluster).await.check(&net).await;
+        assert!(counts.false_answers.load(Ordering::Relaxed) > 0, "{lie:?} was never told");
     }
 }
 
@@ -189,14 +201,14 @@ async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
     let (mut net, load) = started(4).await;
     net.kill(3);
     std::fs::remove_dir_all(net.data_dir(3)).unwrap();
-    let feeds = Arc::new(AtomicUsize::new(0));
+    let counts = Arc::<Counts>::default();
     for index in 0..3 {
-        let (replica, feeds) = (net.setups[index].clone(), feeds.clone());
+        let (replica, counts) = (net.setups[index].clone(), counts.clone());
         net.setups[3].cluster.replicas[index].client_address =
-            relay::listen(move |client| Lie::SaysNothing.serve(client, replica.clone(), feeds.clone()));
+            relay::listen(move |client| Lie::SaysNothing.serve(client, replica.clone(), counts.clone()));
     }
     net.start(3);
-    until("the replica to ask for blocks", || feeds.load(Ordering::Relaxed) > 0).await;
+    until("the replica to ask for blocks", || counts.feeds.load(Ordering::Relaxed) > 0).await;
     // At 25 ms a block, this is well beyond the 4.5 s after which it would vote in a log that stood still.
     load.flows(300).await;
     assert_eq!(net.log(3).matches("voting").count(), 1, "it voted without the log");

@@ -45,6 +45,8 @@ struct Segment {
 pub(crate) struct Appender {
     records: Records,
     open: Option<Open>,
+    /// A follower's thread outlives it by a moment, and the next follower must not write beside that.
+    _lock: File,
 }
 
 struct Open {
@@ -117,8 +119,10 @@ impl Appender {
     /// Opens or creates the folder, cuts off a write that was torn, and gives the anchor. It blocks.
     pub fn open(data_dir: &Path) -> Result<(Self, Option<Anchor>), Error> {
         let records = Records { folder: data_dir.join(FOLDER), newest: Arc::default() };
-        create_folder(&records.folder).map_err(|error| Error::file(&records.folder, error))?;
-        let (mut appender, mut anchor) = (Self { records: records.clone(), open: None }, None);
+        let folder = create_folder(&records.folder).and_then(|()| File::open(&records.folder));
+        let locked = folder.and_then(|folder| folder.lock().map(|()| folder));
+        let _lock = locked.map_err(|error| Error::file(&records.folder, error))?;
+        let (mut appender, mut anchor) = (Self { records: records.clone(), open: None, _lock }, None);
         for volume in records.volumes()? {
             for segment in records.segments(volume)?.into_iter().rev() {
                 let path = segment.path.clone();

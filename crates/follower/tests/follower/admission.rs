@@ -2,10 +2,7 @@
 
 use bulletin::{Class, Limits, Sighting};
 use federation::{Event, Statement};
-use follower::{
-    Options,
-    replica::{admit, admit_all},
-};
+use follower::replica::{admit, admit_all};
 use futures::future::join_all;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -14,7 +11,7 @@ use tokio::{
 
 use crate::{
     member::Member,
-    site::{Site, patiently, until},
+    site::{Site, patiently, unconfirmed, until},
 };
 
 fn forged(mut entry: Vec<u8>) -> Vec<u8> {
@@ -82,7 +79,7 @@ async fn junk_among_many_entries_is_skipped_and_their_order_is_kept() {
         decided.extend(update.events.iter().filter_map(refused));
         update.state.position().0 == end
     };
-    until(&mut site.follow(Options::default()).await, done).await.unwrap();
+    until(&mut site.follow(unconfirmed()).await, done).await.unwrap();
     assert_eq!((decided.len(), &decided), (300, &logged));
 }
 

@@ -1,17 +1,13 @@
 //! A signer that meets a bulletin with another history than the one that it signed for.
 
-use std::{fs, os::fd::AsRawFd};
+use std::{fs, io::Write, os::fd::AsRawFd};
 
 use federation::{Amendment, Event, Position, RULES, Rules, Statement, Timestamp, genesis::Charter};
-use follower::{
-    Error, Federation, Follower, Options, Update,
-    anchor::{Anchor, AnchorFile},
-    snapshots::Snapshot,
-};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use follower::{Doubt, Error, Federation, Follower, Options, Update, anchor::Anchor, snapshots::Snapshot};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
 use crate::{
-    site::{Site, patiently, until},
+    site::{Site, eventually, patiently, unconfirmed, until},
     wiped::source,
 };
 
@@ -20,7 +16,7 @@ fn signer(site: &Site) -> Options {
 }
 
 fn on_disk(site: &Site) -> Anchor {
-    AnchorFile::open(&site.path("signer/anchor")).unwrap().1.unwrap()
+    site.anchor_now("signer")
 }
 
 fn opens_proving(update: &Update) -> bool {
@@ -36,6 +32,7 @@ async fn anchored(site: &Site) -> Anchor {
     };
     tokio::join!(site.make_key(&site.founder), proving);
     drop(follower);
+    site.await_silence("signer");
     fs::remove_dir_all(site.path("signer/snapshots")).unwrap();
     on_disk(site)
 }
@@ -61,9 +58,25 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     patiently(bulletin::block_at(site.federation.cluster(), 1)).await.unwrap();
     let forks_there = |error| matches!(error, Some(Error::Fork(fork)) if fork.ours == anchor.hash);
 
-    assert!(forks_there(until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.err()));
+    // It gets to its anchor by its own records, or else by the other branch. Either way it stays alive, and goes no further.
+    let old_release = Options { anchored: true, ..site.node("without records") };
+    site.write_old_anchor("without records", anchor);
+    for options in [signer(&site), old_release] {
+        let mut follower = site.follow(options).await;
+        let progress = follower.progress();
+        let goes_on = until(&mut follower, |update| update.may_sign && update.hash != anchor.hash);
+        let stays = async {
+            eventually(|| matches!(progress.doubt(), Some(Doubt::Forked(fork)) if fork.ours == anchor.hash))
+                .await;
+            site.state_at(anchor.position + 10).await;
+        };
+        tokio::select! {
+            outcome = goes_on => panic!("it has signed for the other branch, or ended: {:?}", outcome.err()),
+            () = stays => {}
+        }
+    }
 
-    let mut unanchored = site.follow(Options::default()).await;
+    let mut unanchored = site.follow(unconfirmed()).await;
     let later = until(&mut unanchored, |update| update.state.position() > anchor.position + 1).await.unwrap();
     let (name, bytes) = Snapshot { state: later.state, hash: later.hash }.encode();
     // That branch has a key too, and its committee signs the snapshot, so only the anchor speaks against it.
@@ -76,7 +89,7 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     assert!(forks_there(Follower::start(&site.federation, signer(&site)).await.err()));
     // Nor does its operator's bookmark carry it over.
     fs::remove_dir_all(site.path("signer/snapshots")).unwrap();
-    let key = site.federation.current_state().await.unwrap().active().unwrap().group_key;
+    let key = site.federation.unconfirmed_state().await.unwrap().active().unwrap().group_key;
     site.start_member("founder", &site.founder).await;
     let signed = site.next_checkpoint().await;
     let bytes = fs::read(site.snapshot_path("founder", signed)).unwrap()[..signed.bytes as usize].to_vec();
@@ -89,17 +102,20 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
 async fn work_whose_anchor_cannot_be_written_never_reaches_the_signer() {
     let site = Site::new();
     site.start_replica();
+    until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    site.await_silence("signer");
     // A file that can be sealed against writes while it is open.
-    let (options, file) = (signer(&site), memfd_create("anchor", MemfdFlags::ALLOW_SEALING).unwrap());
-    ftruncate(&file, 8192).unwrap();
-    std::os::unix::fs::symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), site.path("signer/anchor"))
-        .unwrap();
-    let mut follower = site.follow(options).await;
+    let segment = site.segments("signer", 0).pop().unwrap();
+    let mut file = fs::File::from(memfd_create("records", MemfdFlags::ALLOW_SEALING).unwrap());
+    file.write_all(&fs::read(&segment).unwrap()).unwrap();
+    fs::remove_file(&segment).unwrap();
+    std::os::unix::fs::symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), &segment).unwrap();
+    let mut follower = site.follow(signer(&site)).await;
     until(&mut follower, |update| update.may_sign).await.unwrap();
 
     fcntl_add_seals(&file, SealFlags::WRITE).unwrap();
     let (_, work) = tokio::join!(site.make_key(&site.founder), until(&mut follower, opens_proving));
-    assert!(matches!(work, Err(Error::File { file, .. }) if file.ends_with("anchor")));
+    assert!(matches!(work, Err(Error::File { file, .. }) if file == segment));
     assert!(follower.next().await.is_err());
 }
 
@@ -114,7 +130,7 @@ async fn an_anchor_from_before_an_upgrade_is_checked_by_the_new_release() {
     let (mut state, options) = (site.federation.opening_state().unwrap(), signer(&site));
     let block = patiently(bulletin::block_at(site.federation.cluster(), 1)).await.unwrap();
     let anchor = Anchor { position: Position(1), hash: block.hash };
-    AnchorFile::open(&site.path("signer/anchor")).unwrap().0.record(anchor).unwrap();
+    site.write_old_anchor("signer", anchor);
 
     // The bookmark's volume 0 ends at position 2, and not with the log's block.
     (0..2).for_each(|_| _ = state.apply(&block.hash, Timestamp(block.timestamp_ms), []));

@@ -3,15 +3,11 @@
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use federation::{Checkpoint, Position, State};
-use follower::{
-    Error, Follower, Options,
-    anchor::{Anchor, AnchorFile},
-    audit,
-};
+use follower::{Error, Follower, Options, anchor::Anchor, audit};
 use tokio::{task::AbortHandle, time::timeout};
 
 use crate::{
-    site::{Site, eventually, patiently, until},
+    site::{Site, eventually, patiently, unconfirmed, until},
     wiped::source,
 };
 
@@ -51,7 +47,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
         fs::write(file, bad).unwrap();
         assert!(matches!(site.prune("b1").await, Err(Error::File { file: named, .. }) if named == *file));
         assert!(log.exists());
-        let mut reader = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+        let mut reader = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
         assert!(
             matches!(until(&mut reader, |_| false).await, Err(Error::File { file: named, .. }) if named == *file)
         );
@@ -123,13 +119,9 @@ async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
     site.start_member("founder", &site.founder).await;
     let signer = |name| Options { anchored: true, ..site.node(name) };
     until(&mut site.follow(signer("late")).await, |update| update.caught_up).await.unwrap();
-    let anchor = AnchorFile::open(&site.path("late/anchor")).unwrap().1.unwrap();
+    site.await_silence("late");
     let forked = signer("forked");
-    AnchorFile::open(&site.path("forked/anchor"))
-        .unwrap()
-        .0
-        .record(Anchor { hash: [9; 32], ..anchor })
-        .unwrap();
+    site.write_old_anchor("forked", Anchor { hash: [9; 32], ..site.anchor_now("late") });
     end_volume(&site).await;
     let end = end_volume(&site).await.position();
     site.afresh().archive(0).await.unwrap();

@@ -6,12 +6,12 @@ use federation::{
     Statement,
     governance::{Action, Motion},
 };
-use follower::{Error, Options, snapshots::Snapshot};
+use follower::{Error, snapshots::Snapshot};
 use tokio::time::timeout;
 
 use crate::{
     member::Member,
-    site::{Site, patiently, until},
+    site::{Site, patiently, unconfirmed, until},
 };
 
 /// Only the log can carry a vote, so not even all the custodians can end its volume and name other replicas.
@@ -48,7 +48,7 @@ async fn known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history() {
     site.make_key(&site.founder).await;
     let forged = site.hand_over(&thief).await;
 
-    let mut wiped = patiently(follower::Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    let mut wiped = patiently(follower::Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     let read = until(&mut wiped, |update| update.state.position() >= forged.position()).await;
     let is_fooled = read.is_ok_and(|it| it.state.active().unwrap().committee.members[0].name == "thief");
     assert!(!is_fooled, "a wiped node believes the forged history");
@@ -61,7 +61,7 @@ async fn a_node_with_a_later_bookmark_halts_at_the_forged_history() {
     let replica = site.corrupt_replica("true");
     site.make_key(&site.founder).await;
     let handed_over = site.hand_over(&Member::new("heir")).await.position();
-    let mut honest = site.follow(Options::default()).await;
+    let mut honest = site.follow(unconfirmed()).await;
     let truth = until(&mut honest, |update| update.state.position() >= handed_over).await.unwrap();
     drop((honest, replica));
 
@@ -75,6 +75,6 @@ async fn a_node_with_a_later_bookmark_halts_at_the_forged_history() {
     let (checkpoint, bytes) = Snapshot { state: truth.state, hash: truth.hash }.encode();
     fs::create_dir(site.path("bookmarks")).unwrap();
     fs::write(site.path("bookmarks").join(checkpoint.to_string()), bytes).unwrap();
-    let mut wiped = patiently(follower::Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    let mut wiped = patiently(follower::Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     assert!(matches!(until(&mut wiped, |_| true).await, Err(Error::Fork(_))), "it applied a forged block");
 }

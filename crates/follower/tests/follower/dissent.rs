@@ -31,7 +31,7 @@ pub fn report(state: &State) -> Report {
 
 /// The committee is of one, so its word is a threshold's.
 async fn attest_another_state(site: &Site) -> Position {
-    let mut report = report(&site.federation.current_state().await.unwrap());
+    let mut report = report(&site.federation.unconfirmed_state().await.unwrap());
     report.attestation.fingerprint = [7; 4];
     site.say(&site.founder.identity, Statement::Report(report)).await
 }

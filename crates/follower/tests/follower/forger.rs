@@ -39,6 +39,11 @@ impl Forgery {
         Self { namespace, key: SigningKey::from_bytes(secret), last_hash, blocks: Vec::new() }
     }
 
+    /// The blocks as a feed sends them.
+    pub fn frames(&self) -> Vec<u8> {
+        self.blocks.iter().flat_map(|(record, _)| sized(&[&[0x81], &record[..]].concat())).collect()
+    }
+
     /// Adds a final block, and gives its hash.
     pub fn push(&mut self, time_ms: u64, entries: &[Vec<u8>]) -> Hash {
         let body: Vec<u8> = entries.iter().flat_map(|entry| [vec![0; 8], sized(entry)].concat()).collect();

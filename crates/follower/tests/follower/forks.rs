@@ -9,13 +9,13 @@ use federation::{
     governance::{Action, Motion},
     settlement::{Chunk, Memo, Output, Report, Summary},
 };
-use follower::{Error, Follower, Options, snapshots::Snapshot};
+use follower::{Doubt, Error, Follower, Options, snapshots::Snapshot};
 use tokio::task::JoinSet;
 
 use crate::{
     dissent::report,
     forger::{self, Forgery},
-    site::{Site, patiently},
+    site::{Site, eventually, patiently},
 };
 
 /// Counted from the last block of the founding: where the first branch's volume ends, and where all branches do.
@@ -66,7 +66,7 @@ impl Branch {
     }
 
     fn time(&self) -> Timestamp {
-        Timestamp(1_800_000_000_000 + 1_000 * self.snapshots.len() as u64)
+        Timestamp(1_700_000_000_000 + 1_000 * self.snapshots.len() as u64)
     }
 
     fn push(&mut self, site: &Site, entries: &[Vec<u8>]) -> Vec<Event> {
@@ -100,7 +100,7 @@ impl Branch {
         for block in blocks {
             let (state, mut entries) = (branch.state(), vec![branch.request(site, amount)]);
             if block == seam {
-                let (ceremony, expires) = (state.newest_ceremony().id, Timestamp(1_800_000_900_000));
+                let (ceremony, expires) = (state.newest_ceremony().id, Timestamp(1_700_000_900_000));
                 let motion = Motion { ceremony, expires, action: Action::Amend(state.amendment().into()) };
                 entries.push(Statement::Propose(motion).seal(state, &site.founder.custodian));
             }
@@ -143,8 +143,14 @@ async fn sign(
     let run = async {
         let mut follower =
             Follower::start(&federation, Options { anchored: true, ..site.node(folder) }).await?;
+        let progress = follower.progress();
         while follower.state().position() < tip {
-            let update = follower.next().await?;
+            let update = tokio::select! {
+                biased;
+                update = follower.next() => update?,
+                // It stays on its branch, which the replica no longer has.
+                () = eventually(|| matches!(progress.doubt(), Some(Doubt::Forked(_)))) => break,
+            };
             if update.may_sign {
                 assert!(spends.add(&update.state), "{folder}: a coin is spent twice");
                 signed = Some(update.state.position());
@@ -176,7 +182,13 @@ async fn meet_every_fork(site: Arc<Site>, prefixes: Vec<Branch>, seen: u64) {
         {
             let folder = format!("saw-{seen}-fork-{fork}-seam-{seam}-start-{index}");
             fs::create_dir_all(site.path(&folder).join("snapshots")).unwrap();
-            fs::copy(site.path(&own).join("anchor"), site.path(&folder).join("anchor")).unwrap();
+            for volume in 0..2 {
+                for segment in site.segments(&own, volume) {
+                    let copy = site.path(&folder).join(segment.strip_prefix(site.path(&own)).unwrap());
+                    fs::create_dir_all(copy.parent().unwrap()).unwrap();
+                    fs::copy(segment, copy).unwrap();
+                }
+            }
             if let Some((checkpoint, bytes)) = start.map(Snapshot::encode) {
                 fs::write(site.snapshot_path(&folder, checkpoint), bytes).unwrap();
             }

@@ -14,7 +14,7 @@ use federation::{
     Position, Statement,
     governance::{Action, Motion},
 };
-use follower::{LINGER, Options, Refused};
+use follower::{LINGER, Refused};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -22,7 +22,7 @@ use tokio::{
     time::sleep,
 };
 
-use crate::site::{Site, patiently};
+use crate::site::{Site, patiently, unconfirmed};
 
 /// Stands before a replica, and holds back its answers on the first connection that carries the entry.
 struct Relay {
@@ -70,7 +70,7 @@ async fn amend_with_an_answer_that_takes(delay: Duration) -> (Result<u64, Refuse
     site.run_replica("b1", &site.key, &ports, None);
     let state = site.make_key(&site.founder).await;
 
-    let mut follower = site.follow(Options::default()).await;
+    let mut follower = site.follow(unconfirmed()).await;
     let writer = follower.writer(LINGER);
     tokio::spawn(async move { while follower.next().await.is_ok() {} });
     let (ceremony, expires) = (state.newest_ceremony().id, state.now() + 600_000);

@@ -121,7 +121,7 @@ async fn confirmed_beyond_the_heads() -> (Site, service::Ports, Position) {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_current_state_has_what_was_final_although_the_heads_lack_it() {
     let (site, _ports, confirmed) = confirmed_beyond_the_heads().await;
-    let position = site.federation.current_state().await.unwrap().position();
+    let position = site.federation.unconfirmed_state().await.unwrap().position();
     assert!(position >= confirmed, "{position} was given as the present, after {confirmed} was confirmed");
 }
 
@@ -142,7 +142,7 @@ async fn so_does_an_audit() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_vote_to_pause_that_the_heads_lack_is_really_withdrawn() {
     let (site, _ports, _) = confirmed_beyond_the_heads().await;
-    let (identity, state) = (&site.founder.identity, site.federation.current_state().await.unwrap());
+    let (identity, state) = (&site.founder.identity, site.federation.unconfirmed_state().await.unwrap());
     let paused = site.say(identity, Statement::Pause { position: state.position(), pause: true }).await;
     assert!(site.state_at(paused + 1).await.is_paused());
 
@@ -151,7 +151,7 @@ async fn a_vote_to_pause_that_the_heads_lack_is_really_withdrawn() {
     let mut log = Log::start(site.federation.clone()).await.unwrap();
     operator::pause::vote(&mut log, &keys, false).await.unwrap();
     assert!(
-        !site.federation.current_state().await.unwrap().is_paused(),
+        !site.federation.unconfirmed_state().await.unwrap().is_paused(),
         "it said that the vote was withdrawn"
     );
 }

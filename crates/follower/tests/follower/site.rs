@@ -9,9 +9,12 @@ use federation::{
     genesis::{self, BalancesFile, Charter},
     governance::{Action, Motion},
 };
-use follower::{Error, Federation, Follower, Options, Recovery, Update, Writer, replica};
+use follower::{
+    Error, Federation, Follower, Options, Recovery, Update, Writer, anchor::Anchor, records::Batch, replica,
+};
 use futures::future::join_all;
 use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};
+use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 use threshold::Secret;
 use tokio::task::AbortHandle;
@@ -44,6 +47,11 @@ pub async fn until(follower: &mut Follower, mut test: impl FnMut(&Update) -> boo
         }
     })
     .await
+}
+
+/// The test plays the members, so unless it starts them as signers nothing is confirmed.
+pub fn unconfirmed() -> Options {
+    Options { unconfirmed: true, ..Options::default() }
 }
 
 pub struct Site {
@@ -150,7 +158,7 @@ impl Site {
     /// A node with a folder of its own.
     pub fn node(&self, name: &str) -> Options {
         fs::create_dir_all(self.path(name)).unwrap();
-        Options { data_dir: Some(self.path(name)), ..Options::default() }
+        Options { data_dir: Some(self.path(name)), ..unconfirmed() }
     }
 
     pub async fn follow(&self, options: Options) -> Follower {
@@ -166,7 +174,7 @@ impl Site {
     /// Where a new node starts once its operator has asked this source for a bookmark. The bookmark is then removed.
     pub async fn start_by_bookmark(&self, source: &str, key: Key) -> Position {
         let added = patiently(self.federation.add_bookmark(source, key)).await;
-        let start = self.follow(Options::default()).await.state().position();
+        let start = self.follow(unconfirmed()).await.state().position();
         assert_eq!(added.map_or(Position(0), |added| added.position), start);
         let _ = fs::remove_dir_all(self.path("bookmarks"));
         start
@@ -177,6 +185,35 @@ impl Site {
         let mut follower =
             self.follow(Options { identity: Some(member.identity.clone()), ..self.node(name) }).await;
         tokio::spawn(async move { while follower.next().await.is_ok() {} });
+    }
+
+    /// A signer's segments of one volume, oldest first.
+    pub fn segments(&self, node: &str, volume: u64) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.path(&format!("{node}/records/{volume}"))).into_iter().flatten();
+        let first = |file: &PathBuf| file.file_name()?.to_str()?.split('-').next()?.parse::<u64>().ok();
+        let mut all: Vec<_> =
+            files.map(|file| file.unwrap().path()).filter(|it| first(it).is_some()).collect();
+        all.sort_by_key(first);
+        all
+    }
+
+    /// The last anchor in a signer's records of volume 0.
+    pub fn anchor_now(&self, node: &str) -> Anchor {
+        let segment = fs::read(self.segments(node, 0).pop().unwrap()).unwrap();
+        Batch::all(&segment).last().unwrap().anchor.unwrap()
+    }
+
+    /// Waits until a signer that has been dropped writes no more.
+    pub fn await_silence(&self, node: &str) {
+        fs::File::open(self.path(node).join("records")).unwrap().lock().unwrap();
+    }
+
+    /// Leaves an anchor as the release of version 2 of the rules does.
+    pub fn write_old_anchor(&self, node: &str, anchor: Anchor) {
+        let mut slots = [&anchor.position.0.to_be_bytes()[..], &anchor.hash].concat();
+        slots.extend(Sha256::digest(&slots));
+        slots.resize(8192, 0);
+        fs::write(self.path(node).join("anchor"), slots).unwrap();
     }
 
     /// A node's snapshots, oldest first.
@@ -194,7 +231,7 @@ impl Site {
 
     /// The first state of a replay from genesis that passes `test`.
     pub async fn state_when(&self, test: impl Fn(&State) -> bool) -> Arc<State> {
-        let from_genesis = Options { no_later_than: Some(Position(0)), ..Options::default() };
+        let from_genesis = Options { no_later_than: Some(Position(0)), ..unconfirmed() };
         until(&mut self.follow(from_genesis).await, |update| test(&update.state)).await.unwrap().state
     }
 
@@ -208,7 +245,7 @@ impl Site {
     }
 
     pub async fn say(&self, author: &Secret, statement: Statement) -> Position {
-        let state = self.federation.current_state().await.unwrap();
+        let state = self.federation.unconfirmed_state().await.unwrap();
         Position(patiently(self.writer.append(statement.seal(&state, author))).await.unwrap())
     }
 
@@ -234,7 +271,7 @@ impl Site {
 
     /// Plays the running ceremony to its end.
     pub async fn make_key(&self, member: &Member) -> Arc<State> {
-        let mut state = patiently(self.federation.current_state()).await.unwrap();
+        let mut state = patiently(self.federation.unconfirmed_state()).await.unwrap();
         while let Some(ceremony) = state.running_ceremony() {
             let mut last = Position(0);
             for statement in member.statements(ceremony) {
@@ -246,7 +283,7 @@ impl Site {
     }
 
     pub async fn hand_over(&self, to: &Member) -> Arc<State> {
-        let state = patiently(self.federation.current_state()).await.unwrap();
+        let state = patiently(self.federation.unconfirmed_state()).await.unwrap();
         let action = Action::Rotate {
             parent: state.active().unwrap().epoch,
             committee: Arc::new(to.committee.clone()),
@@ -258,7 +295,7 @@ impl Site {
 
     /// Waits until a checkpoint after the present is signed.
     pub async fn next_checkpoint(&self) -> Checkpoint {
-        let now = patiently(self.federation.current_state()).await.unwrap().position();
+        let now = patiently(self.federation.unconfirmed_state()).await.unwrap().position();
         self.fill().await;
         let signed = |state: &State| state.signed_checkpoint().filter(|signed| signed.position > now);
         signed(&*self.state_when(|state| signed(state).is_some()).await).unwrap()

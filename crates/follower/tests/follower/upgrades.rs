@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::{
     member::Member,
-    site::{Site, eventually, patiently, until},
+    site::{Site, eventually, patiently, unconfirmed, until},
 };
 
 /// Saves a state as the release with these rules would. Its first byte is their version.
@@ -56,7 +56,7 @@ async fn a_command_starts_from_a_signers_own_snapshot_and_believes_and_deletes_n
     for folder in ["lost", "signer"] {
         federation.borrow_snapshots(&site.path(folder), site.founder.identity.public().into());
     }
-    let command = patiently(Follower::start(&federation, Options::default())).await.unwrap();
+    let command = patiently(Follower::start(&federation, unconfirmed())).await.unwrap();
     assert_eq!((command.state().position(), site.snapshots("signer").len()), (Position(1), 2));
 }
 

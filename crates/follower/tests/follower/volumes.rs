@@ -16,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::site::{Site, eventually, patiently, until};
+use crate::site::{Site, eventually, patiently, unconfirmed, until};
 
 /// A replica that the genesis file does not list.
 struct Spare {
@@ -93,7 +93,7 @@ pub async fn stop(running: &AbortHandle, card: &Replica) {
 impl Site {
     /// Gives the state at the end of the volume.
     pub async fn amend(&self, edit: impl FnOnce(&mut Amendment)) -> Arc<State> {
-        let state = patiently(self.federation.current_state()).await.unwrap();
+        let state = patiently(self.federation.unconfirmed_state()).await.unwrap();
         let mut amendment = state.amendment();
         edit(&mut amendment);
         for card in state.volume().must_sign(&amendment.clone()) {
@@ -131,7 +131,7 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
     site.start_replica();
     site.make_key(&site.founder).await;
     let spares = ["b2", "b3", "b4", "b5", "b6"].map(|name| Spare::start(&site, name));
-    let mut follower = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    let mut follower = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     let writer = follower.writer(LINGER);
     tokio::spawn(async move { while follower.next().await.is_ok() {} });
 
@@ -157,7 +157,7 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
     let appends = patiently(appends.join_all()).await;
 
     let (mut reader, mut logged) = (Reader::new(&site.federation), BTreeMap::<_, Vec<_>>::new());
-    let end = end.max(patiently(site.federation.current_state()).await.unwrap().position());
+    let end = end.max(patiently(site.federation.unconfirmed_state()).await.unwrap().position());
     for position in 1..=end.0 {
         let block = patiently(reader.next()).await.unwrap();
         block.entries.iter().for_each(|entry| logged.entry(entry.to_vec()).or_default().push(position));
@@ -223,7 +223,7 @@ async fn an_entry_that_becomes_final_after_the_last_block_is_sent_again() {
     let (_founder, old) = (site.corrupt_replica("b1"), site.federation.cluster());
     let spare = Spare::start(&site, "b2");
     // Nor does this follower for now: nobody takes its updates, and it holds only 64.
-    let mut follower = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    let mut follower = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     site.make_key(&site.founder).await;
     while site.fill().await < Position(70) {}
     site.move_to(&[&spare]).await;
@@ -380,12 +380,20 @@ async fn former_replicas_that_claim_to_be_live_keep_no_reader_from_asking_its_mi
     let (site, _b2, _) = after_the_founder().await;
     let _forger = start_another_past(&site).await;
     let mut reader = Reader::new(&site.afresh());
-    patiently(async { while reader.next().await.is_ok() {} }).await;
+    let error = patiently(async {
+        loop {
+            if let Err(error) = reader.next().await {
+                break error;
+            }
+        }
+    });
+    // Only the mirror has the true past to compare with.
+    assert!(matches!(error.await, follower::Error::Fork(_)), "it has not seen both histories");
 }
 
-/// The node is stopped halfway through the archive's volume 0, and has meanwhile been sent the certificates of another.
+/// The signer is stopped halfway through the archive's volume 0, and has meanwhile been sent the certificates of another.
 #[tokio::test(flavor = "multi_thread")]
-async fn former_replicas_plant_no_certificate_on_a_node_that_reads_the_archive() {
+async fn former_replicas_plant_no_record_on_a_signer_that_reads_the_archive() {
     let site = Site::new();
     let founder = site.start_replica();
     site.make_key(&site.founder).await;
@@ -396,14 +404,17 @@ async fn former_replicas_plant_no_certificate_on_a_node_that_reads_the_archive()
     stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
     let _forger = start_another_past(&site).await;
 
-    let mut first = patiently(Follower::start(&site.afresh(), site.node("first"))).await.unwrap();
+    let signer = || Options { anchored: true, ..site.node("signer") };
+    let mut first = patiently(Follower::start(&site.afresh(), signer())).await.unwrap();
     sleep(Duration::from_secs(2)).await;
     until(&mut first, |update| update.state.position() == Position(260)).await.unwrap();
 
     // Its next run has no snapshot, as after a power cut.
-    let options = site.node("next");
-    fs::copy(site.path("first/certificates"), site.path("next/certificates")).unwrap();
-    let mut next = patiently(Follower::start(&site.afresh(), options)).await.unwrap();
+    drop(first);
+    site.await_silence("signer");
+    fs::remove_dir_all(site.path("signer/snapshots")).unwrap();
+    assert!(site.segments("signer", 0).is_empty());
+    let mut next = patiently(Follower::start(&site.afresh(), signer())).await.unwrap();
     until(&mut next, |update| update.state.position() == end).await.unwrap();
 }
 
@@ -415,7 +426,7 @@ async fn former_replicas_that_disown_the_log_turn_no_node_away_from_its_mirror()
     let (config, key) = (bulletin::Config::new(site.path("other")), *site.key.0);
     let key = bulletin::ReplicaKey::from_bytes(key);
     let _other = bulletin::Replica::start(config, other, key, Arc::new(AdmitAll)).unwrap();
-    assert_eq!(patiently(site.afresh().current_state()).await.unwrap().volume().number, 1);
+    assert_eq!(patiently(site.afresh().unconfirmed_state()).await.unwrap().volume().number, 1);
 }
 
 /// Its bookmark spares its follower the past, but it copies that all the same.
@@ -495,7 +506,7 @@ async fn known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present() 
     let (site, b2, _) = after_the_founder().await;
     b2.stop().await;
     let _forger = start_another_past(&site).await;
-    let state = patiently(site.afresh().current_state()).await;
+    let state = patiently(site.afresh().unconfirmed_state()).await;
     assert!(!state.is_ok_and(|state| state.volume().number == 0), "the past passes for the present");
 }
 

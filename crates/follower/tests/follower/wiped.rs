@@ -10,7 +10,7 @@ use follower::{Options, snapshots::Snapshot};
 
 use crate::{
     member::Member,
-    site::{Site, eventually, patiently, until},
+    site::{Site, eventually, patiently, unconfirmed, until},
 };
 
 /// A source that offers these files and one that it lacks, and answers any other name with `otherwise`.
@@ -63,7 +63,7 @@ async fn trust_in_the_founders_leads_through_a_handover_and_past_lying_sources()
     assert!(site.snapshots("wiped").iter().any(|kept| kept.position == start));
     site.assert_true(&until(&mut wiped, |update| update.caught_up).await.unwrap().state).await;
 
-    let among_liars = site.recover(Options::default(), &[&liar, &flood]).await.unwrap();
+    let among_liars = site.recover(unconfirmed(), &[&liar, &flood]).await.unwrap();
     assert_eq!(among_liars.state().position(), Position(0));
 }
 
@@ -77,7 +77,7 @@ async fn a_retired_committee_cannot_vouch_even_with_its_word_on_the_log() {
     sign(&site, &site.founder, name).await;
 
     let url = source(vec![(name, bytes)], vec![]).await;
-    let start = async || site.recover(Options::default(), &[&url]).await.unwrap().state().position();
+    let start = async || site.recover(unconfirmed(), &[&url]).await.unwrap().state().position();
     assert_eq!(start().await, Position(0));
     // Only its author was wrong: from the active committee, the same word is taken.
     sign(&site, &heir, name).await;
@@ -100,7 +100,7 @@ async fn a_bookmark_takes_the_place_of_genesis() {
     let mut new = site.follow(site.node("new")).await;
     assert_eq!(new.state().position(), bookmark.position);
     site.assert_true(&until(&mut new, |update| update.caught_up).await.unwrap().state).await;
-    let indexed = Options { no_later_than: Some(Position(1)), ..Options::default() };
+    let indexed = Options { no_later_than: Some(Position(1)), ..unconfirmed() };
     assert_eq!(site.recover(indexed, &[&url]).await.unwrap().state().position(), Position(0));
 
     // An old bookmark leads through a handover to a newer snapshot, as genesis does.
@@ -109,10 +109,10 @@ async fn a_bookmark_takes_the_place_of_genesis() {
     site.hand_over(&heir).await;
     let later = site.next_checkpoint().await;
     eventually(|| site.snapshots("b1").contains(&later)).await;
-    assert!(site.recover(Options::default(), &[&url]).await.unwrap().state().position() >= later.position);
+    assert!(site.recover(unconfirmed(), &[&url]).await.unwrap().state().position() >= later.position);
 
     std::fs::write(site.path(&format!("bookmarks/{bookmark}")), "damaged").unwrap();
-    assert_eq!(site.follow(Options::default()).await.state().position(), Position(0));
+    assert_eq!(site.follow(unconfirmed()).await.state().position(), Position(0));
 }
 
 /// The true state with the first of each pair replaced by the second wherever it stands, and as its source would serve it.
@@ -135,7 +135,7 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
     let group_key = state.active().unwrap().group_key;
     let starts = async |(checkpoint, bytes): (Checkpoint, Vec<u8>)| {
         let url = source(vec![(checkpoint, bytes)], vec![]).await;
-        let fetched = site.recover(Options::default(), &[&url]).await.unwrap().state().position();
+        let fetched = site.recover(unconfirmed(), &[&url]).await.unwrap().state().position();
         [fetched, site.start_by_bookmark(&url, group_key).await]
     };
 
@@ -167,6 +167,6 @@ async fn a_named_checkpoint_counts_only_once_the_keys_true_holders_have_signed_i
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_command_that_looks_for_a_snapshot_does_not_wait_for_ever_for_a_silent_log() {
     let site = Site::new();
-    let command = site.recover(Options::default(), &[&source(vec![], vec![]).await]).await.unwrap();
+    let command = site.recover(unconfirmed(), &[&source(vec![], vec![]).await]).await.unwrap();
     assert_eq!(command.state().position(), Position(0));
 }

@@ -1,15 +1,17 @@
-//! What a node finds on its disk, or fetches: snapshots, their names, and the anchor.
+//! What a node finds on its disk, or fetches: snapshots, their names, a signer's records, and the last release's anchor.
 
 use std::{fs, sync::Arc};
 
+use bulletin::Record;
 use federation::{Checkpoint, Digest, Position};
 use follower::{
-    anchor::{Anchor, AnchorFile},
+    anchor::{self, Anchor},
+    records::Batch,
     snapshots::Snapshot,
 };
 use sha2::{Digest as _, Sha256};
 
-use crate::fixtures::{STAGES, decode, encode, file, tagged};
+use crate::fixtures::{STAGES, decode, encode, scratch, tagged};
 
 const ANCHORS: [Anchor; 2] =
     [Anchor { position: Position(5), hash: [5; 32] }, Anchor { position: Position(6), hash: [6; 32] }];
@@ -20,11 +22,21 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (name, bytes) = Snapshot { state: Arc::new(world.state.clone()), hash: [1; 32] }.encode();
         seeds.extend([tagged(0, encode(&(name.position, bytes))), tagged(1, name.to_string())]);
     }
-    let file = file(&[]);
-    let (mut anchors, _) = AnchorFile::open(file.path()).unwrap();
-    ANCHORS.into_iter().for_each(|anchor| anchors.record(anchor).unwrap());
-    seeds.push(tagged(2, fs::read(file.path()).unwrap()));
+    let slot = |anchor: Anchor| {
+        let mut slot = [&anchor.position.0.to_be_bytes()[..], &anchor.hash].concat();
+        slot.extend(Sha256::digest(&slot));
+        slot.resize(4096, 0);
+        slot
+    };
+    let batches = ANCHORS.map(|anchor| Batch::encode(&[record()], Some(anchor)));
+    seeds.extend([tagged(2, ANCHORS.map(slot).concat()), tagged(3, batches.concat()), tagged(4, &batches[0][32..])]);
     seeds
+}
+
+/// Block 1, which is empty and has no certificate.
+fn record() -> Record {
+    let frame = [&53u32.to_be_bytes()[..], &[0x81], &1u64.to_be_bytes(), &[0; 44]].concat();
+    Record::read(&mut &frame[..]).unwrap()
 }
 
 pub fn run(input: &[u8]) {
@@ -32,9 +44,19 @@ pub fn run(input: &[u8]) {
         [0, bytes @ ..] => drop(decode(bytes).map(snapshot)),
         [1, bytes @ ..] => drop(String::from_utf8_lossy(bytes).parse::<Checkpoint>()),
         [2, bytes @ ..] => {
-            let (_, found) = AnchorFile::open(file(bytes).path()).unwrap();
+            let folder = tempfile::tempdir_in(scratch()).unwrap();
+            fs::write(folder.path().join("anchor"), bytes).unwrap();
+            let found = anchor::inherited(folder.path()).unwrap();
             assert!(found.is_none_or(|anchor| ANCHORS.contains(&anchor)), "a damaged anchor was believed");
         }
+        [3, bytes @ ..] => {
+            for batch in Batch::all(bytes) {
+                let is_known = batch.anchor.is_some_and(|anchor| ANCHORS.contains(&anchor));
+                assert!(is_known && batch.records() == [record()], "a damaged batch was believed");
+            }
+        }
+        // With a checksum that fits, to reach the decoder behind it.
+        [4, bytes @ ..] => Batch::all(&[&Sha256::digest(bytes)[..], bytes].concat()).for_each(|it| drop(it.records())),
         _ => {}
     }
 }

@@ -79,6 +79,11 @@ impl Testnet {
         self
     }
 
+    pub fn set_namespace(&mut self, namespace: bulletin::Hash) {
+        let clusters = self.setups.iter_mut().map(|setup| &mut setup.cluster).chain([&mut self.cluster]);
+        clusters.for_each(|cluster| cluster.namespace = namespace);
+    }
+
     pub fn started(replicas: usize) -> Self {
         let mut net = Self::new(replicas);
         net.start_all();

@@ -1,10 +1,10 @@
-//! The only replica loses its disk, while a node that has acted on its blocks is down too.
+//! The only replica loses its disk, while a signer that has acted on its blocks is down too.
 
 use std::{fs, io, sync::Arc, time::Duration};
 
 use bulletin::{AdmitAll, Cluster, Replica, ReplicaKey, Volume, block_at};
 use federation::Event;
-use follower::{Error, Follower, Options, Update};
+use follower::{Follower, Options, Update};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
@@ -24,6 +24,7 @@ async fn act_and_stop(site: &Site, options: Options) -> Update {
     let proving = until(&mut follower, |update| update.events.iter().any(opens_proving));
     let (_, update) = tokio::join!(site.make_key(&site.founder), proving);
     drop(follower);
+    site.await_silence("node");
     fs::remove_dir_all(site.path("node/snapshots")).unwrap();
     update.unwrap()
 }
@@ -41,9 +42,10 @@ async fn count_shown(client: TcpStream, replica: String, shown: watch::Sender<us
     }
 }
 
-async fn keeps_its_block_from_being_replaced(anchored: bool) {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restarted_signer_keeps_the_replicas_from_replacing_what_it_has_signed_for_and_gives_it_back() {
     let site = Site::new();
-    let options = Options { anchored, ..site.node("node") };
+    let options = Options { anchored: true, ..site.node("node") };
     let acted_on = act_and_stop(&site, options.clone()).await;
 
     // A lone replica would vote at once. This one is held in another volume until the node has started.
@@ -52,7 +54,7 @@ async fn keeps_its_block_from_being_replaced(anchored: bool) {
     let held = volume(0, Cluster { namespace: [7; 32], ..cluster.clone() });
     let volumes = watch::Sender::new(vec![held, volume(1, cluster.clone())]);
     let (config, key) = (bulletin::Config::new(site.path("empty")), ReplicaKey::from_bytes(*site.key.0));
-    let replica = Replica::start_with_volumes(config, volumes.subscribe(), key, Arc::new(AdmitAll)).unwrap();
+    let _replica = Replica::start_with_volumes(config, volumes.subscribe(), key, Arc::new(AdmitAll)).unwrap();
 
     let (listener, shown) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::Sender::new(0));
     let mut config = follower::Config::new("genesis.toml");
@@ -67,45 +69,10 @@ async fn keeps_its_block_from_being_replaced(anchored: bool) {
     let mut follower = patiently(Follower::start(&federation, options)).await.unwrap();
     let _ = timeout(Duration::from_secs(30), seen.wait_for(|shown| *shown >= 8)).await.is_ok();
     volumes.send_modify(|volumes| drop(volumes.remove(0)));
-    let replaced = timeout(Duration::from_secs(8), block_at(cluster, 1)).await;
-    assert!(replaced.is_err(), "final blocks were replaced");
 
-    drop(replica);
-    let _replica = site.corrupt_replica("true");
     let position = acted_on.state.position();
-    let again = until(&mut follower, |update| update.state.position() == position).await.unwrap();
-    assert_eq!(again.hash, acted_on.hash);
-    until(&mut follower, |update| update.caught_up).await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restarted_signer_keeps_the_replicas_from_replacing_what_it_has_signed_for() {
-    keeps_its_block_from_being_replaced(true).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_restarted_gateway_keeps_the_replicas_from_replacing_what_it_has_confirmed() {
-    keeps_its_block_from_being_replaced(false).await;
-}
-
-/// It has no anchor, and a power cut can take the end of its index. A gateway answers only once an update was the present.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_gateway_that_returns_too_late_halts_before_it_answers() {
-    let site = Site::new();
-    act_and_stop(&site, site.node("node")).await;
-    let _replica = site.corrupt_replica("another");
-    patiently(block_at(site.federation.cluster(), 1)).await.unwrap();
-    for _ in 0..2 {
-        let present = until(&mut site.follow(site.node("node")).await, |update| update.caught_up).await;
-        assert!(matches!(present, Err(Error::Fork(_))), "it took the other history for the present");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_file_from_another_federation_counts_as_damaged() {
-    let (site, other) = (Site::new(), Site::new());
-    act_and_stop(&other, other.node("node")).await;
-    let (options, _replica) = (site.node("node"), site.corrupt_replica("true"));
-    fs::copy(other.path("node/certificates"), site.path("node/certificates")).unwrap();
-    until(&mut site.follow(options).await, |update| update.caught_up).await.unwrap();
+    let block = patiently(block_at(cluster.clone(), position.0)).await.unwrap();
+    assert_eq!(block.hash, acted_on.hash, "final blocks were replaced");
+    let later = until(&mut follower, |update| update.caught_up).await.unwrap();
+    patiently(block_at(cluster, later.state.position().0 + 5)).await.unwrap();
 }

@@ -1,0 +1,106 @@
+//! A signer's own copy of the log.
+
+use std::fs;
+
+use federation::Position;
+use follower::{Doubt, Follower, Options, records::Batch};
+use tokio::task::JoinSet;
+
+use crate::{
+    forger::{self, Forgery},
+    site::{Site, eventually, patiently, until},
+};
+
+fn signer(site: &Site) -> Options {
+    Options { anchored: true, ..site.node("signer") }
+}
+
+/// The heights in its files of one volume.
+fn heights(site: &Site, volume: u64) -> Vec<u64> {
+    let segments = site.segments("signer", volume).into_iter().map(|it| fs::read(it).unwrap_or_default());
+    let records =
+        segments.flat_map(|it| Batch::all(&it).flat_map(|batch| batch.records()).collect::<Vec<_>>());
+    records.map(|record| record.height()).collect()
+}
+
+/// A signer whose only replica has these blocks.
+async fn follow_forgery(site: &Site, forgery: &Forgery, tasks: &mut JoinSet<()>) -> Follower {
+    let mut config = follower::Config::new("genesis.toml");
+    config.replicas.insert("b1".into(), forger::serve(vec![forgery.clone()], tasks).await.to_string());
+    patiently(Follower::start(&config.load(site.path("config.toml")).unwrap(), signer(site))).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_that_starts_from_a_snapshot_fetches_the_last_two_volumes_and_keeps_no_more() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    site.start_member("founder", &site.founder).await;
+    let first = site.amend(|_| ()).await;
+    let signed = site.next_checkpoint().await;
+    eventually(|| site.snapshots("b1").contains(&signed)).await;
+    let mut follower = site.recover(signer(&site), &[&site.replica_url()]).await.unwrap();
+    assert!(follower.state().position() > first.position());
+    tokio::spawn(async move { while follower.next().await.is_ok() {} });
+
+    let has = |volume, blocks: u64| heights(&site, volume).starts_with(&Vec::from_iter(1..=blocks));
+    eventually(|| has(0, first.position().0) && has(1, signed.position.since(first.position()) + 1)).await;
+    let second = site.amend(|_| ()).await;
+    eventually(|| heights(&site, 0).is_empty() && has(2, 1)).await;
+    assert!(has(1, second.position().since(first.position())));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_torn_write_costs_its_own_blocks_and_rot_before_the_anchor_does_not_cost_that() {
+    let (site, mut tasks) = (Site::new(), JoinSet::new());
+    let mut forgery = Forgery::new(site.federation.genesis.id.0, &site.key.0);
+    for position in 1..=3 {
+        forgery.push(position, &[]);
+        let mut follower = follow_forgery(&site, &forgery, &mut tasks).await;
+        until(&mut follower, |update| update.state.position().0 == position).await.unwrap();
+    }
+    site.await_silence("signer");
+    let segment = site.segments("signer", 0).remove(0);
+    let sound = fs::read(&segment).unwrap();
+    let (torn, mut rotten) = (sound[..sound.len() - 1].to_vec(), sound.clone());
+    rotten[100] ^= 1;
+
+    for (bytes, anchor) in [(torn, 2), (rotten, 3)] {
+        fs::write(&segment, bytes).unwrap();
+        let mut follower = follow_forgery(&site, &forgery, &mut tasks).await;
+        assert_eq!(until(&mut follower, |update| update.may_sign).await.unwrap().state.position().0, anchor);
+        eventually(|| site.anchor_now("signer").position == Position(3)).await;
+        drop(follower);
+        site.await_silence("signer");
+    }
+}
+
+/// Whoever can write to a signer's folder can roll it back, and cannot give it a false state.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_that_the_replicas_have_not_certified_are_not_applied() {
+    let (site, mut tasks) = (Site::new(), JoinSet::new());
+    let mut planted = Forgery::new(site.federation.genesis.id.0, &[9; 32]);
+    planted.push(7, &[]);
+    let record = bulletin::Record::read(&mut &planted.frames()[..]).unwrap();
+    fs::create_dir_all(site.path("signer/records/0")).unwrap();
+    fs::write(site.path("signer/records/0/1"), Batch::encode(&[record], None)).unwrap();
+
+    let mut forgery = Forgery::new(site.federation.genesis.id.0, &site.key.0);
+    let hash = forgery.push(1, &[]);
+    assert_eq!(patiently(follow_forgery(&site, &forgery, &mut tasks).await.next()).await.unwrap().hash, hash);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_block_that_is_stamped_over_an_hour_ahead_waits_until_it_is_not() {
+    let (site, mut tasks) = (Site::new(), JoinSet::new());
+    let (mut forgery, due_ms) =
+        (Forgery::new(site.federation.genesis.id.0, &site.key.0), service::now_ms() + 3_000);
+    forgery.push(due_ms + 3_600_000, &[]);
+    let mut follower = follow_forgery(&site, &forgery, &mut tasks).await;
+    let progress = follower.progress();
+    let told = Some(Doubt::FromTheFuture { position: Position(1) });
+    // A host that is very slow may get to the block only when it is due.
+    eventually(|| progress.doubt() == told || service::now_ms() >= due_ms).await;
+    assert!(patiently(follower.next()).await.unwrap().may_sign);
+    assert!(service::now_ms() >= due_ms && progress.doubt().is_none());
+}
