@@ -15,3 +15,4 @@ mod reorganisation;
 mod reserves;
 mod rot;
 mod transfers;
+mod truthful;
