@@ -1,14 +1,14 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Some have [longer notes](notes.md). Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Of 122, 97 are fixed, 19 are partly fixed, and 6 are not fixed. What is left of those 25 is given up, with the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Where a bug is not wholly fixed, its file gives the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
 The costs here are summaries, and most have not been measured.
 
 | | Bug | Status | What the fix cost |
 |---|---|---|---|
-| 1 | [Replicas with old or empty disks fork the log](01-old-disks-fork-the-log.md) | partly fixed, and the rest given up | A restart that the log needs takes two to four more views. At a founding, and once fewer than f + 1 replicas have kept running, the log waits for the last one or for an override. Blocks that every replica has lost stop it. Signers and gateways sync one more file. |
+| 1 | [Replicas with old or empty disks fork the log](01-old-disks-fork-the-log.md) | fixed | Signers sync every block and keep two volumes, and nothing is acknowledged while fewer than t run. At a founding, and once fewer than f + 1 replicas have kept running, the log still waits for the last one or for an override. |
 | 2 | [One liar forks a growing log with the votes of replicas that are wiped one at a time](02-a-liar-collects-wiped-replicas-votes.md) | fixed | Nothing beyond bug 1's. |
-| 3 | [Two replicas that run twice fork the log](03-replicas-that-run-twice.md) | given up |  |
+| 3 | [Two replicas that run twice fork the log](03-replicas-that-run-twice.md) | fixed | As for bug 1. If the signers split between the branches, service waits for operators. |
 | 4 | [Following the runbook lost finished volumes for good](04-last-copy-of-a-volume.md) | fixed | A rebuilt replica is ready only once it has copied the finished volumes. A replica's health is signed. |
 | 5 | [`log archive` and `log export` reported a success that was false](05-false-success-of-the-archive.md) | fixed | `archive` reads the whole archive at each run, and fails while the log stands still. |
 | 6 | [The log carries amendments that it should refuse](06-amendments-that-the-log-should-refuse.md) | fixed | Three new refusals in the rules. A new replica must run, and sign, before the motion is made. |
@@ -89,7 +89,7 @@ The costs here are summaries, and most have not been measured.
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
 | 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | A liar that names another address can delay or withhold the answer of `account deposit`. The rule needs the depositor's clock to be neither behind nor ahead. |
 | 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. While a gateway gives no quote, the client signs at least 200,000 sat. One that is catching up delays a request by 10 s or more. |
-| 84 | [On very slow disks the log grows, but no node can use it](84-a-slow-log-is-never-live.md) | partly fixed, and the rest given up | On a slow log, a replica that is cut off stays live for up to 16 s, where it was 2. |
+| 84 | [On very slow disks the log grows, but no node can use it](84-a-slow-log-is-never-live.md) | fixed | On a slow log, a replica that is cut off counts as ready for four of its views. |
 | 85 | [`log bookmark` saved a snapshot of a volume that had ended](85-a-bookmark-in-an-ended-volume.md) | fixed | No bookmark can be made from an amendment until a later snapshot is signed. |
 | 86 | [`may-leave` could not be asked about a replica that was replaced under the same name](86-a-replica-replaced-under-its-name.md) | fixed | An item of `former` can be `name@address`. |
 | 87 | [A gateway that was catching up gave a backlog that was long gone as its reason](87-overloaded-while-catching-up.md) | fixed | Until it has caught up, a gateway checks signatures that it used not to. |

@@ -28,6 +28,8 @@ pub struct Reader {
 pub(crate) struct Manner {
     /// Whether it stays on its branch at a fork, and does not fail.
     pub stays: bool,
+    /// Whether it may give up the blocks that are not [confirmed](Reader::has_confirmed).
+    pub may_rewind: bool,
     /// Whether this is a replica's own machine, where it has more patience.
     pub is_beside_a_replica: bool,
 }
@@ -170,6 +172,11 @@ impl Reader {
         self.sight.borrow().has_the_heads(self.position)
     }
 
+    /// Only blocks up to here may be shown to replicas as ones that they must keep.
+    pub(crate) fn has_confirmed(&self, position: Position) {
+        self.blocks.progress().show_up_to(position.since(self.volume.base));
+    }
+
     pub(crate) fn sight(&self) -> watch::Receiver<Sight> {
         self.sight.subscribe()
     }
@@ -185,5 +192,9 @@ fn open(
 ) -> bulletin::Reader {
     let (cluster, after) = (federation.cluster_of(volume), (position.since(volume.base), hash));
     let at_fork = if manner.stays { AtFork::Stay { favoured } } else { AtFork::Halt };
-    bulletin::Reader::after(cluster, after, at_fork, manner.is_beside_a_replica)
+    let reader = bulletin::Reader::after(cluster, after, at_fork, manner.is_beside_a_replica);
+    if manner.may_rewind {
+        reader.progress().show_up_to(0);
+    }
+    reader
 }

@@ -169,6 +169,11 @@ impl Past {
         self.left.fetch_max(view.view().get(), Ordering::Release);
     }
 
+    /// Whether the engine has yet to leave this view.
+    pub fn is_before(&self, view: &impl Viewable) -> bool {
+        self.left.load(Ordering::Acquire) < view.view().get()
+    }
+
     /// Whether the engine is still in a view in which it may not vote.
     pub fn holds_the_engine(&self) -> bool {
         self.left.load(Ordering::Acquire) < lock(&self.bars).closed
