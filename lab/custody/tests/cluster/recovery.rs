@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use federation::{Amount, Event, Position, State};
 use gateway::api::SignedRequest;
 use harness::{Answer, Devnet, Options, Recorder, Rotation, devnet::Metrics, eventually, load::Profile};
-use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, ftruncate, memfd_create};
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
 use crate::{CUSTODY, json, run};
 
@@ -60,7 +60,9 @@ async fn wiped_and_damaged_nodes_return_from_snapshots_after_the_founders_have_l
     for file in fs::read_dir(devnet.data_dir("s7").join("snapshots"))? {
         fs::write(file?.path(), "rot")?;
     }
-    fs::write(devnet.data_dir("s7").join("anchor"), "rot")?;
+    for file in fs::read_dir(devnet.data_dir("s7").join("records/0"))? {
+        fs::write(file?.path(), "rot")?;
+    }
     for name in ["s5", "s6", "s7"] {
         assert!(start(&devnet, name).await? >= signed, "{name} started from too far back");
     }
@@ -135,28 +137,34 @@ async fn a_signer_that_cannot_write_its_anchor_stops_and_the_payout_stays_unsign
     let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
     let recorder = Recorder::start(&devnet).await?;
     let (federation, account) = (devnet.federation().genesis.id, devnet.depositors()?.secret(0));
-    let withdraw = async || {
-        let request =
-            SignedRequest::new(&federation, &account, &ledger::sim::nobody(), Amount::from_sat(10_000), None);
-        assert!(matches!(recorder.withdraw(&request).await, Answer::Accepted(_)));
-    };
-    // Every signature now needs s1, whose anchor is a file that can be sealed against writes while it is open.
+    let sign =
+        || SignedRequest::new(&federation, &account, &ledger::sim::nobody(), Amount::from_sat(10_000), None);
+    // Every signature now needs s1, whose records grow in a file that can be sealed against writes while it is open.
     devnet.kill_together(&["s1".into(), "s4".into()])?;
-    let (anchor, file) =
-        (devnet.data_dir("s1").join("anchor"), memfd_create("anchor", MemfdFlags::ALLOW_SEALING)?);
-    ftruncate(&file, fs::metadata(&anchor)?.len())?;
-    fs::remove_file(&anchor)?;
-    std::os::unix::fs::symlink(format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd()), &anchor)?;
+    let segments = fs::read_dir(devnet.data_dir("s1").join("records/0"))?.flatten();
+    let mut growing = segments.filter(|it| it.file_name().to_string_lossy().parse::<u64>().is_ok());
+    let segment = growing.next().context("no segment grows")?.path();
+    let file = memfd_create("records", MemfdFlags::ALLOW_SEALING)?;
+    let sealable = format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd());
+    fs::write(&sealable, fs::read(&segment)?)?;
+    fs::remove_file(&segment)?;
+    std::os::unix::fs::symlink(&sealable, &segment)?;
     start(&devnet, "s1").await?;
-    withdraw().await;
+    assert!(matches!(recorder.withdraw(&sign()).await, Answer::Accepted(_)));
     recorder.finish().await?;
 
     fcntl_add_seals(&file, SealFlags::WRITE)?;
-    let sealed_at = recorder.catch_up().await?.position();
-    withdraw().await;
+    let (sealed_at, request) = (recorder.catch_up().await?.position(), sign());
+    let entry = request.request(bitcoin::Network::Regtest).context("it is valid")?.seal(&request.signature);
+    devnet.federation().writer().append(entry).await?;
+    let is_planned = |state: &State| state.next_sequence().0 == 2 && state.batch_deadline().is_none();
+    recorder.wait_for("its payout", is_planned).await?;
+    assert!(devnet.gateway(0).withdraw_at(0, &request).await.unwrap_err().is_undecided());
     let last_words = await_exit(&devnet, "s1").await?;
     assert!(
-        last_words.contains("anchor: Operation not permitted") && !last_words.contains("panic"),
+        last_words.contains("records/0/")
+            && last_words.contains("Operation not permitted")
+            && !last_words.contains("panic"),
         "{last_words}"
     );
     let history = recorder.history().await?;
@@ -166,8 +174,10 @@ async fn a_signer_that_cannot_write_its_anchor_stops_and_the_payout_stays_unsign
         }
     }
 
-    fs::remove_file(anchor)?;
+    fs::remove_file(&segment)?;
+    fs::write(segment, fs::read(sealable)?)?;
     start(&devnet, "s1").await?;
+    assert!(matches!(recorder.withdraw(&request).await, Answer::Accepted(_)));
     assert_eq!(harness::check(&recorder.finish().await?), []);
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use futures::future::try_join_all;
 use gateway::api::SignedRequest;
-use harness::{Devnet, Options, PATIENCE, Role, patiently};
+use harness::{Devnet, Options, PATIENCE, patiently};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
@@ -20,8 +20,7 @@ use crate::bank::*;
 async fn while_payouts_are_behind_new_requests_are_turned_away_unchecked_and_old_ones_are_answered()
 -> Result<()> {
     let bank = Bank::open(Options::quick().with("max_backlog", 5)).await?;
-    let signers = bank.devnet.names(Role::Signer);
-    signers.iter().try_for_each(|signer| bank.devnet.pause(signer))?;
+    bank.devnet.pause("ledger")?;
     let first = bank.request(0, 10_000);
     let answer = bank.ask(0, &first).await?;
     let mut last = bank.request(1, 10_000);
@@ -34,7 +33,7 @@ async fn while_payouts_are_behind_new_requests_are_turned_away_unchecked_and_old
     assert_eq!(verdict(&bank.ask_once(0, &forged).await), "503 overloaded");
     assert_eq!(bank.ask_once(0, &first).await?, answer);
 
-    signers.iter().try_for_each(|signer| bank.devnet.resume(signer))?;
+    bank.devnet.resume("ledger")?;
     assert_eq!(verdict(&bank.ask(0, &forged).await), "400 bad_signature");
     let accepted = bank.ask(0, &last).await?.sequence.0 + 1;
     bank.close(accepted).await
@@ -43,7 +42,7 @@ async fn while_payouts_are_behind_new_requests_are_turned_away_unchecked_and_old
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_that_has_not_caught_up_since_its_start_does_not_judge_by_an_old_backlog() -> Result<()> {
     let bank = Bank::open(Options::quick().with("max_backlog", 5)).await?;
-    bank.devnet.names(Role::Signer).iter().try_for_each(|signer| bank.devnet.pause(signer))?;
+    bank.devnet.pause("ledger")?;
     while !verdict(&bank.ask_once(0, &bank.request(1, 10_000)).await).ends_with("overloaded") {
         assert!(bank.recorder.state().next_sequence().0 < 100, "nothing is turned away");
     }
@@ -52,7 +51,10 @@ async fn a_gateway_that_has_not_caught_up_since_its_start_does_not_judge_by_an_o
     eventually("the gateway to read the backlog", is_read).await?;
     bank.devnet.kill("g1").await?;
     // Two replicas still serve the past, and cannot show that it is the present.
-    let has_all = async || bank.gateways[1].status().await.ok().filter(|it| it.position > backlogged + 5);
+    let reported =
+        bank.recorder.wait_for("reports", |state| state.confirmed_by_reports() >= backlogged).await?;
+    let has_all =
+        async || bank.gateways[1].status().await.ok().filter(|it| it.position > reported.position() + 5);
     eventually("the log to go on", has_all).await?;
     for replica in ["b3", "b4"] {
         bank.devnet.kill(replica).await?;

@@ -267,8 +267,7 @@ async fn operators_are_told_of_a_move_that_lacks_its_signers_and_its_coin_is_nev
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_gateway_knows_which_withdrawals_still_wait() -> Result<()> {
     let bank = Bank::open(Options::quick().with("snapshot_interval", 20)).await?;
-    let signers = bank.devnet.names(harness::Role::Signer);
-    bank.devnet.kill_together(&signers)?;
+    bank.devnet.pause("ledger")?;
     bank.ask(0, &bank.request(0, 10_000)).await?;
     let accepted = bank.recorder.catch_up().await?.position();
     let snapshots = bank.devnet.data_dir("g2").join("snapshots");
@@ -289,7 +288,7 @@ async fn a_restarted_gateway_knows_which_withdrawals_still_wait() -> Result<()> 
     assert_eq!((before.waiting, after.waiting), (1, 1), "a restart has hidden the withdrawal that waits");
     assert!(after.oldest_waiting_ms >= before.oldest_waiting_ms, "{before:?} {after:?}");
 
-    bank.devnet.start_together(&signers)?;
+    bank.devnet.resume("ledger")?;
     eventually("its end", async || bank.gateways[1].waits().await.ok().filter(|it| it.waiting == 0)).await?;
     bank.close(1).await
 }

@@ -146,9 +146,16 @@ async fn custodians_let_later_payouts_pass_those_of_a_dead_committee() -> Result
     let options =
         with_spares(4).with("presence_ms", 8_000).with("max_backlog", 20).with("batch_interval_ms", 500);
     let scenario = Scenario::start(&options).await?;
+    // The old key pays for as long as no block is mined. Its committee dies once it no longer confirms.
+    scenario.ledger().mining(0).await?;
+    scenario.rotate("s5-s8").await?;
+    scenario
+        .recorder
+        .wait_for("the relief", |state| state.epoch_count() == 2 && state.confirmers().count() == 1)
+        .await?;
     scenario.kill(&["s1", "s2"]).await?;
     scenario.await_status("payouts to fall behind", |status| status.deferral.is_some()).await?;
-    scenario.rotate("s5-s8").await?;
+    scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
     for _ in 0..40 {
         scenario.deposit(1, Memo::Reserve).await?;
     }
