@@ -53,6 +53,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 40 | [Transfers](40-transfers.md) | A transfer is a request that pays an account's memo, and costs no less than a withdrawal, or than a deposit if it opens an account. |
 | 41 | [The brake](41-the-brake.md) | A withdrawal must leave as much of the outflow limit as its account has lately taken, and n − t + 1 signers' votes pause all acceptance. |
 | 42 | [Proofs for depositors and auditors](42-proofs-for-depositors.md) | Members name a chain of sheets in the reports that they post anyway, so a depositor needs only the genesis file to check a gateway. |
+| 45 | [Members confirm](45-members-confirm.md) | A signer syncs each block and says so unasked, replicas relay that and polls, and a gateway holds a block until t members have it. |
 | 46 | [Acting on what is confirmed](46-acting-on-what-is-confirmed.md) | Both committees confirm until the old one has reported the activation, and a member signs early only where its signature confirms the block. |
 | 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. |
 | 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. |

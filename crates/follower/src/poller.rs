@@ -35,6 +35,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(1_500);
 const BUSY_TICK: Duration = Duration::from_millis(20);
 /// After a fork, a branch that has not grown for this long while the members went on is dead.
 const DEAD_BRANCH_AFTER: Duration = Duration::from_secs(2);
+/// A starting signer polls the others if the replicas' votes have not come in this time. It may be unable to reach enough replicas.
+const VOTES_TIMEOUT: Duration = Duration::from_secs(2);
 const QUEUED_ANSWERS: usize = 64;
 
 /// The most that a relay sends a follower of confirmed blocks each second: answers for a block and for a poll in each round.
@@ -53,6 +55,8 @@ pub(crate) struct Poller {
     heard: mpsc::Receiver<Heard>,
     /// The replica that is asked first.
     relay: usize,
+    /// When it last brought news.
+    relay_heard: Moment,
     votes: Votes,
     /// The blocks whose confirmation is wanted, oldest first, and since when.
     unconfirmed: VecDeque<(Position, Moment)>,
@@ -74,6 +78,7 @@ impl Poller {
             askers: askers.collect(),
             heard,
             relay: usize::from(rand::random::<u16>()) % cluster.replicas.len(),
+            relay_heard: 0,
             votes: Votes::new(&federation, &volume, &shared.news),
             start: (now(), state.position()),
             federation,
@@ -127,6 +132,11 @@ impl Poller {
         }
     }
 
+    fn needs_polls(&self, known: &Known) -> bool {
+        self.shared.is_confirming
+            || self.member.is_some() && known.floor.is_none() && age(self.start.0) > VOTES_TIMEOUT
+    }
+
     /// The moment for which a proof of the present is wanted.
     fn unproven_moment(&self, known: &Known) -> Option<Moment> {
         let wanted = (known.calls > 0)
@@ -135,15 +145,16 @@ impl Poller {
         wanted.filter(|wanted| *wanted > self.shared.proven.borrow().0)
     }
 
-    /// A fresh poll counts only together with the replicas' votes, or if no member at all is missing from it. Votes can wait long for a
+    /// For a read, a fresh poll counts only together with the replicas' votes, or if no member at all is missing from it. Votes can wait long for a
     /// block on a slow log.
     fn prove(&self, known: &mut Known) {
         let tip = known.tally.state().position();
         let voted = self.votes.proven(tip);
-        let proven = if self.shared.is_confirming {
-            voted.min(known.fresh).max(known.tally.unanimous())
-        } else {
-            voted
+        let proven = match (self.shared.is_confirming, &self.member) {
+            (true, _) => voted.min(known.fresh).max(known.tally.unanimous()),
+            // It answers no poll till then, so the quorum is of others that have caught up.
+            (false, Some(_)) => voted.max(known.fresh),
+            (false, None) => voted,
         };
         // A member's anchor may lie before the snapshot that it started from.
         let is_stored = self.member.is_none() || tip > self.start.1;
@@ -176,8 +187,9 @@ impl Poller {
         {
             self.unconfirmed.push_back((goal, now()));
         }
-        self.open_since.retain(|poll| *poll > known.fresh);
-        let is_polling = self.shared.is_confirming || !self.unconfirmed.is_empty();
+        let polls = self.needs_polls(known) && (is_near || self.shared.is_confirming);
+        self.open_since.retain(|poll| polls && *poll > known.fresh);
+        let is_polling = polls || !self.unconfirmed.is_empty();
         known.polling_since = is_polling.then(|| known.polling_since.unwrap_or_else(now));
         if !is_polling {
             return;
@@ -187,7 +199,7 @@ impl Poller {
         let is_late =
             self.unconfirmed.front().map(|it| &it.1).into_iter().chain(self.open_since.front()).any(is_late);
         if std::mem::take(&mut self.has_lost_its_relay) || is_late && age(self.asked_all) > ASK_ALL_INTERVAL {
-            (self.asked_all, self.relay) = (now(), (self.relay + 1) % self.askers.len());
+            self.asked_all = now();
             self.polled = self.asked_all;
             for asker in &self.askers {
                 asker.poll(self.polled, enough);
@@ -212,14 +224,11 @@ impl Poller {
             self.shared.news.notify_one();
         }
         let interval = if wanted > Some(self.polled) { BUSY_POLL_INTERVAL } else { IDLE_POLL_INTERVAL };
-        if self.shared.is_confirming && age(self.polled) >= interval {
+        if polls && age(self.polled) >= interval {
             self.polled = now();
             self.askers[self.relay].poll(self.polled, enough);
         }
-        if self.shared.is_confirming
-            && !is_late
-            && self.polled > self.open_since.back().copied().unwrap_or(known.fresh)
-        {
+        if polls && !is_late && self.polled > self.open_since.back().copied().unwrap_or(known.fresh) {
             self.open_since.push_back(self.polled);
         }
     }
@@ -234,7 +243,7 @@ impl Poller {
         let candidates: Vec<_> = {
             let known = self.shared.known.lock();
             let needs_all = self.shared.is_confirming && self.unproven_moment(&known).is_some();
-            let is_wanted = self.shared.is_confirming || !self.unconfirmed.is_empty();
+            let is_wanted = self.needs_polls(&known) || !self.unconfirmed.is_empty();
             let is_useful =
                 anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all;
             if !is_wanted || !is_useful {
@@ -250,10 +259,15 @@ impl Poller {
         let members = member::who_signed(&self.federation.genesis.id, &claim.message(), &candidates);
         let tally = &mut self.shared.known.lock().tally;
         let before = (tally.confirmed(), tally.fresh());
+        let is_news = !members.is_empty();
         tally.hear_all(members, anchor, poll);
-        if before != (tally.confirmed(), tally.fresh()) {
-            self.relay = replica;
-            self.shared.announce(tally);
+        self.shared.announce(tally);
+        let completes_a_quorum = before != (tally.confirmed(), tally.fresh());
+        if replica != self.relay && (completes_a_quorum || is_news && age(self.relay_heard) > LATE_AFTER) {
+            (self.relay, self.awaited) = (replica, (Position(0), 0));
+        }
+        if replica == self.relay && is_news {
+            self.relay_heard = now();
         }
     }
 }

@@ -13,14 +13,14 @@ use follower::Doubt;
 use tokio::net::TcpStream;
 
 use crate::{
-    frames,
+    frames::{self, ASK_HEAD, HEAD, RECORD},
     load::{eventually, until},
     members::Members,
     testnet::{
-        Testnet,
+        Setup, Testnet,
         relay::{self, Route},
     },
-    witnesses::{append, wipe},
+    witnesses::{append, wipe, without},
 };
 
 const ANSWERS: u8 = 0x8e;
@@ -122,6 +122,71 @@ async fn one_honest_relay_is_enough_and_lying_ones_confirm_nothing() {
     }
     until("the lies to be told", || spoilt.load(Ordering::Relaxed) >= 20).await;
     assert_eq!((deceived.present_within(1).await, deceived.last()), (None, 0));
+}
+
+/// The votes of two replicas prove nothing.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_reaches_only_two_replicas_catches_up_by_the_word_of_the_others() {
+    let (net, mut members) = started(Testnet::new(4)).await;
+    members.stop(3);
+    members.start(3, 3, &without(&without(&net.cluster, 0), 1)).await;
+    until("every member to catch up", || members.progress().all(|it| it.is_caught_up())).await;
+    members.stop(0);
+    let gateway = members.gateway(&net.cluster).await;
+    let confirmed = members.confirm_an_entry(&gateway, &net.cluster).await.len() as u64;
+    assert!(eventually("a read", gateway.progress.present()).await.0 >= confirmed);
+}
+
+/// Here all four are back at an old anchor, where a gateway stands too. Their agreement must not pass for the present.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_have_not_caught_up_since_their_start_answer_no_poll() {
+    let (net, mut members) = started(Testnet::new(4)).await;
+    let first = members.gateway(&net.cluster).await;
+    let old = members.confirm_an_entry(&first, &net.cluster).await.len() as u64;
+    members.confirm_an_entry(&first, &net.cluster).await;
+    members.stop_all();
+
+    let mut behind = net.cluster.clone();
+    for (replica, setup) in behind.replicas.iter_mut().zip(net.setups.clone()) {
+        replica.client_address = relay::listen(move |client| stand_at(old, client, setup.clone()));
+    }
+    for member in 0..4 {
+        members.start(4 + member, member, &behind).await;
+    }
+    let gateway = members.gateway(&behind).await;
+    until("their anchors to confirm an old block", || (1..=old).contains(&gateway.last())).await;
+    let none = Some(Doubt::TooFew { answered: 0, needed: 3 });
+    until("the gateway to have the heads, and no answers", || gateway.progress.doubt() == none).await;
+    assert_eq!(gateway.present_within(1).await, None);
+}
+
+/// A replica whose feed and head go no further than this height. Its highest vote is the true one.
+async fn stand_at(height: u64, client: TcpStream, replica: Setup) -> io::Result<()> {
+    let (mut requests, to_client) = client.into_split();
+    let (mut responses, mut to_replica) =
+        TcpStream::connect(replica.config.client_listen.unwrap()).await?.into_split();
+    let to_client = tokio::sync::Mutex::new(to_client);
+    let up = async {
+        loop {
+            let request = frames::receive(&mut requests).await?;
+            if let [ASK_HEAD, challenge @ ..] = &request[..] {
+                let mut head = [&[HEAD][..], &[0; 65]].concat();
+                frames::sign_head(&mut head, &replica.cluster.namespace, challenge, &replica.key);
+                frames::send(&mut *to_client.lock().await, &head).await?;
+            } else {
+                frames::send(&mut to_replica, &request).await?;
+            }
+        }
+    };
+    let down = async {
+        loop {
+            let frame = frames::receive(&mut responses).await?;
+            if frame[0] != RECORD || frames::u64_at(&frame, 1) <= height {
+                frames::send(&mut *to_client.lock().await, &frame).await?;
+            }
+        }
+    };
+    tokio::select! { error = up => error, error = down => error }
 }
 
 /// Its own log and the members' last answers agree, and are both of the past.

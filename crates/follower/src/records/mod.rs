@@ -172,7 +172,7 @@ impl Appender {
     fn close(&mut self) -> Result<(), Error> {
         let Some(Open { volume, segment, last, .. }) = self.open.take() else { return Ok(()) };
         let renamed = fs::rename(&segment.path, self.records.closed_path(volume, segment.first, last));
-        let synced = renamed.and_then(|()| service::sync_folder(&self.records.volume_folder(volume)));
+        let synced = renamed.and_then(|()| service::sync_folder(self.records.volume_folder(volume)));
         synced.map_err(|error| Error::file(segment.path, error))
     }
 }
