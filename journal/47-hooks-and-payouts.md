@@ -29,6 +29,7 @@ That first let a depositor of 255 times the vault, who left in steps, cost the r
 
 **Ten parts at most.** That keeps the former bound of about 1,640 inputs. With at most two unsigned turns, it also bounds the signing that any withdrawal waits for, so the limits of 40 payouts and 4,096 inputs went, with the rule that stretched batches behind a long queue.
 All parts are under one key, so that one committee signs the turn.
+Where signing is slower than batching, two turns are unsigned at the end of nearly every block. A withdrawal in parts is then accepted only in a block that also brings signatures, so it may need a few tries, and under a load that fills every batch it waits behind the others. That was not measured.
 
 **Signatures outlive a rewind.** A settled block remembers the whole flight. So an undone payout can be sent and raised by anyone at once, even if its committee has gone.
 
