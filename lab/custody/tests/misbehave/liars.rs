@@ -113,3 +113,9 @@ async fn a_sweep_with_21_signers_that_stall_or_lie_ends_and_withdrawals_go_on() 
     assert!(!history.baits.is_empty(), "nobody answered a request without a mandate");
     Ok(())
 }
+
+/// The checker holds the order in which the ledger took the payouts against that of the withdrawals.
+#[tokio::test(flavor = "multi_thread")]
+async fn payouts_keep_their_order_among_21_members_who_would_change_it() -> Result<()> {
+    hand_over(2_000, &[&["reordered_payouts"]]).await.map(drop)
+}

@@ -14,6 +14,8 @@ use crate::{Devnet, Role, devnet::layout::LEDGER};
 const FAULTS_PER_PHASE: usize = 2;
 /// Each pair of signers with an exposed one has two routes through the relays.
 const MAX_EXPOSED_SIGNERS: usize = 16;
+/// Every liar tells this one too, beside those that it draws.
+const REORDERING: &str = "reordered_payouts";
 const CLOCK_ERRORS_MS: [i64; 4] = [700, 5_000, 3_600_000, 172_800_000];
 
 /// How far a handover has come.
@@ -243,7 +245,10 @@ impl Script {
         let may_deal_badly = count + self.committee.threshold() <= ready;
         let lies: Vec<&String> = lies.iter().filter(|lie| may_deal_badly || *lie != "bad_shares").collect();
         let names: Vec<String> = self.signers.choose_multiple(&mut self.rng, count).cloned().collect();
-        let mut some_lies = || lies.choose_multiple(&mut self.rng, 3).map(|lie| lie.to_string()).collect();
+        let mut some_lies = || {
+            let drawn = lies.choose_multiple(&mut self.rng, 3).map(|lie| lie.to_string());
+            drawn.chain([REORDERING.into()]).collect()
+        };
         names.into_iter().map(|name| (name, some_lies())).collect()
     }
 
