@@ -24,8 +24,9 @@ const MIN_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-/// By default a wallet is low once it cannot pay the cap for this many of the largest transactions.
-const LOW_BALANCE_CAPS: u64 = 3;
+/// By default a wallet is low once it cannot pay the cap for this many of the largest transactions. That is about what
+/// two hours of a spike cost (journal/50-sponsors.md).
+const LOW_BALANCE_CAPS: u64 = 20;
 
 pub(super) struct Worker {
     sponsor: Sponsor,
@@ -131,6 +132,9 @@ impl Worker {
         {
             let why = match problem {
                 Problem::NoCoins => "the wallet's free, confirmed coins do not cover the fee".into(),
+                Problem::KeptForPayouts => {
+                    "it is a reshape, and the rest of the wallet is kept for payouts".into()
+                }
                 Problem::Unsigned => "the mempool lacks it, and the log lacks its signatures".into(),
                 Problem::Refused(reason) => format!("the ledger node refuses the child: {reason}"),
             };
