@@ -140,10 +140,6 @@ def overpay(_, child):
     return {"outputs": [(amount - 1_000_000, script)]}
 
 
-def blame_everyone(facts):
-    facts.happened("ceremony_aborted")[0]["failed"] = facts.ceremonies[1]["members"]
-
-
 def in_parts(facts):
     return next(payment for payment in facts.payments if len(payment.parts) > 1)
 
@@ -365,7 +361,7 @@ TAMPERINGS = {
     "thrift": evict_at_once,
     "budget": lambda facts: bump(vars(facts.entries["report"][-1]), "size", 1_000_000),
     "doubtful": lambda facts: [bump(vars(entry), "size", 1_000) for entry in facts.entries["request"]],
-    "blame": blame_everyone,
+    "blame": lambda facts: facts.happened("ceremony_aborted")[0]["failed"].append(facts.ceremonies[1]["members"][0]),
     "moved": lambda facts: facts.events.append(facts.happened("held_moved")[0]),
     "rejoined": lambda facts: facts.last("/v1/replicas")["items"][0].update(voting=False),
     "through": lambda facts: facts.rows["wallet"][0].update(request=None),

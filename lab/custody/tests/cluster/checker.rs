@@ -202,7 +202,7 @@ const LIES_WITH_PRICES: &[Lie] = &[
         Event::Disbursed { amount, .. } => Some(*amount += SAT),
         _ => None,
     })),
-    (Promise::P4, "floor is used", |history| history.genesis.charter.params.reserve_floor = Amount::from_int_btc(100)),
+    (Promise::P4, "floor is used", |history| history.genesis.charter.params.reserve_floor = Amount::MAX_MONEY),
     (Promise::P4, "is paid twice", |history| change(history, |event| match event {
         Event::Accepted { parts: parts @ 2.., .. } => Some(*parts -= 1),
         _ => None,
