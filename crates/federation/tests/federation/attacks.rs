@@ -100,7 +100,7 @@ fn late_deposits_cannot_take_the_reserve_below_its_floor() {
     world.rotate(4..8);
     world.advance(30);
     world.market = FeeRate::per_vb(100);
-    world.pay(&world.address(0), &[50_000; 100], None);
+    world.pay(&world.address(0), &[60_000; 100], None);
     world.settle();
     assert!(world.planned().any(|planned| matches!(planned.purpose, Purpose::Move { .. })));
     assert!(world.state.books().reserve >= SignedAmount::ZERO);

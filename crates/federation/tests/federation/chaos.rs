@@ -52,19 +52,57 @@ fn a_history_that_raises_the_lowest_fee_rate_retires_its_keys() {
     Chaos::with_long_windows(7_000_179).run();
 }
 
-/// An amendment leaves the reserve short, and a payout's child would take the fee of the open batch.
+/// An amendment leaves the reserve short while a batch is open.
 #[test]
-fn a_child_leaves_the_money_of_the_open_batch() {
+fn a_history_whose_amendment_leaves_the_reserve_short_pays_the_open_batch() {
     Chaos { amendments: Some(random_prices), ..Chaos::new(40_590, 0) }.run();
 }
 
 #[test]
 fn random_histories_with_prices_on_never_overdraw_the_reserve() {
-    let priced = |rng: &mut ChaCha20Rng| {
-        let params = Params { fee_cover_percent: [100, 125, 150][rng.gen_range(0..3)], ..random_params(rng) };
-        Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
-    };
     run_each_seed(|seed| Chaos::drawn(seed, seed % 3, priced).run());
+}
+
+/// Only a sponsor can then get mined what was planned more cheaply.
+#[test]
+fn random_histories_end_well_although_fees_stay_up() {
+    run_each_seed(|seed| Chaos { fees_stay_up: true, ..Chaos::drawn(seed, seed % 4, priced) }.run());
+}
+
+#[test]
+fn random_histories_end_well_although_fees_stay_up_and_parameters_are_amended() {
+    let draw = |rng: &mut ChaCha20Rng| Params {
+        fee_patience_blocks: rng.gen_range(3..=12),
+        sweep_patience_blocks: magnitude(rng, 100),
+        ..priced(rng)
+    };
+    run_each_seed(|seed| {
+        Chaos { fees_stay_up: true, amendments: Some(draw), ..Chaos::drawn(seed, seed % 4, draw) }.run()
+    });
+}
+
+/// Deposits season for as long as blocks are remembered, and those that a rewind takes away never return.
+#[test]
+fn random_histories_that_rewind_as_far_as_they_may_strand_nothing() {
+    let (rewinds, losses) = (AtomicU64::new(0), AtomicU64::new(0));
+    run_each_seed(|seed| {
+        let mut chaos = Chaos::drawn(seed, 4, |rng| Params { reorg_memory_blocks: 4, ..priced(rng) });
+        for step in 0..200 {
+            chaos.happen();
+            if step % 25 == 24 && !chaos.world.state.is_halted() {
+                chaos.lose(chaos.deepest_loss());
+                chaos.advance();
+                rewinds.fetch_add(chaos.world.state.halts().min(1), Ordering::Relaxed);
+            }
+            let vault = chaos.world.state.vault();
+            assert!(vault.lost_with_deposits().iter().all(|txid| vault.flight_of(txid).is_none()));
+        }
+        losses.fetch_add(std::mem::take(&mut chaos.strays).len() as u64, Ordering::Relaxed);
+        chaos.abandons = true;
+        chaos.heal();
+        chaos.check_withdrawals();
+    });
+    assert!(rewinds.into_inner() > 0 && losses.into_inner() > 0);
 }
 
 /// With flat fees, `sweep_cost` left out a sweep's header. So a last coin waited for a reserve that raised no alarm.
@@ -134,6 +172,11 @@ fn random_params(rng: &mut ChaCha20Rng) -> Params {
     Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
 }
 
+fn priced(rng: &mut ChaCha20Rng) -> Params {
+    let params = Params { fee_cover_percent: [100, 125, 150][rng.gen_range(0..3)], ..random_params(rng) };
+    Params { min_deposit: params.min_deposit.max(params.least_min_deposit()), ..params }
+}
+
 fn random_prices(rng: &mut ChaCha20Rng) -> Params {
     let params = Params {
         fee_cover_percent: [0, 50, 100, 150][rng.gen_range(0..4)],
@@ -163,13 +206,15 @@ pub struct Chaos {
     strays: Vec<Transaction>,
     /// Payments to a key that was not watched yet.
     pub premature: BTreeSet<Txid>,
-    /// Transactions whose children the mempool refuses, so that none helps them.
-    pub crowded: BTreeSet<Txid>,
     /// Withdrawals and deposits are up to this large.
     pub scale: u64,
     amendments: Option<Draw>,
     /// Whether a retirement's time counts from the end of its grace window. Nothing else may wait for that.
     has_long_windows: bool,
+    /// Whether fees end as high as we may pay.
+    fees_stay_up: bool,
+    /// Whether the custodians give up on each lost deposit.
+    abandons: bool,
 }
 
 impl Chaos {
@@ -201,10 +246,11 @@ impl Chaos {
             world,
             strays: Vec::new(),
             premature: BTreeSet::new(),
-            crowded: BTreeSet::new(),
             scale,
             amendments: None,
             has_long_windows: false,
+            fees_stay_up: false,
+            abandons: false,
         }
     }
 
@@ -320,11 +366,21 @@ impl Chaos {
 
     /// Loses blocks, though no more than a vote can rewind. Ours are signed already, and return to the mempool.
     fn reorganise(&mut self) {
-        let world = &mut self.world;
+        let deepest = self.deepest_loss().min(10);
+        let depth = self.world.rng.gen_range(0..=deepest);
+        self.lose(depth);
+    }
+
+    fn deepest_loss(&self) -> u64 {
+        let world = &self.world;
         let settled = world.state.settled_height().0;
         let remembered = |height: &u64| world.state.settled_hash(Height(*height)).is_some();
         let oldest = (1..=settled).find(remembered).filter(|oldest| *oldest > 1).unwrap_or(0);
-        let depth = world.rng.gen_range(0..=world.tip().0.saturating_sub(oldest).min(10));
+        world.tip().0.saturating_sub(oldest)
+    }
+
+    fn lose(&mut self, depth: u64) {
+        let world = &mut self.world;
         let lost = world.reorganise(depth as usize);
         let ours: BTreeSet<Txid> = world.planned().map(|planned| planned.txid).collect();
         let mut returning = Vec::new();
@@ -341,8 +397,7 @@ impl Chaos {
         }
     }
 
-    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned. A child helps
-    /// only if it is signed, and the two together pay the market rate.
+    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned. 
     pub fn mine(&mut self) {
         let world = &mut self.world;
         let txids: Vec<Txid> = world.mempool.iter().map(|(tx, ..)| tx.compute_txid()).collect();
@@ -354,7 +409,6 @@ impl Chaos {
             let (transaction, rate, signer) = &entry;
             let funded = transaction.input.iter().all(|input| !absent.contains(&input.previous_output.txid));
             let bumped = raised.contains(&txid);
-            let bumped = bumped && !self.crowded.contains(&txid);
             if funded && signer.is_none_or(|epoch| world.signs(epoch)) && (*rate >= world.market || bumped) {
                 absent.remove(&txid);
                 mined.push(entry.0);
@@ -384,7 +438,8 @@ impl Chaos {
 
     fn heal(&mut self) {
         self.world.unsigned.clear();
-        self.world.market = FeeRate::per_vb(1);
+        let highest = self.world.state.params().max_fee_rate;
+        self.world.market = if self.fees_stay_up { highest } else { FeeRate::per_vb(1) };
         self.world
             .mempool
             .extend(self.strays.drain(..).map(|transaction| (transaction, FeeRate::per_kvb(u64::MAX), None)));
@@ -408,7 +463,11 @@ impl Chaos {
             }
             self.advance();
             self.world.wait(1_000);
-            self.top_up_for_small_coins();
+            self.top_up();
+            let lost = self.world.state.vault().lost_deposits().next().copied();
+            if let Some(txid) = lost.filter(|_| self.abandons && !self.world.state.is_halted()) {
+                self.world.vote(Action::Abandon { txid });
+            }
             calm = if self.unfinished().is_none() { calm + 1 } else { 0 };
             if calm > self.world.state.params().confirmation_depth + 1 {
                 return;
@@ -417,46 +476,27 @@ impl Chaos {
         panic!("stuck: {:?}", self.unfinished());
     }
 
-    /// The one thing that operators must do: pay in what the alarm asks for, when a retirement waits for nothing but
-    /// small or held coins, which may not overdraw the reserve. With prices on they pay only if they voted for a
-    /// rotation, an amendment or a rewind that the reserve did not cover.
-    pub fn top_up_for_small_coins(&mut self) {
+    /// The one thing that operators must do: pay in what the alarm asks for, when a retirement has long waited for
+    /// nothing else, and the reserve could not pay for a handover even at today's rate.
+    fn top_up(&mut self) {
         let (world, state) = (&self.world, &self.world.state);
-        let (params, active) = (state.params(), state.active().unwrap());
-        let old = state.vault().pools().filter(|(epoch, _)| *epoch < active.epoch);
-        let small = params.max_fee_rate.of(4 * 58);
-        let only_small = old.flat_map(|(_, pool)| pool.largest_first()).all(|coin| coin.amount < small);
         let is_idle = world.chain.iter().rev().take(30).all(|block| block.txdata.is_empty());
-        let wanted =
-            (state.sweep_cost() + params.reserve_floor).to_sat() as i64 - state.books().reserve.to_sat();
-        if self.unfinished() == Some("a retirement") && only_small && is_idle && wanted > 0 {
-            let address = active.group_key.script();
-            self.world.pay(&address, &[wanted as u64], Some(Memo::Reserve));
+        let is_short = !state.can_afford(state.sweep_cost_at(state.sweep_fee_rate()));
+        if self.unfinished() == Some("a retirement") && is_idle && is_short {
+            self.world.top_up();
         }
     }
 
-    pub fn unfinished(&self) -> Option<&'static str> {
+    fn unfinished(&self) -> Option<&'static str> {
         let state = &self.world.state;
         let is_live = |epoch| state.epoch(epoch).unwrap().retired_time.is_none();
-        // A child cannot be mined without its parent. Operators leave as their key retires here, sooner than they are
-        // told to. That excuses a child that was planned before then, and none that was planned later.
-        let was_live_for = |child: &Flight, key| {
-            let mut later = self.world.events.iter().skip_while(
-                |it| !matches!(it, Event::Planned { transaction } if transaction.txid == child.planned.txid),
-            );
-            later.any(|it| matches!(it, Event::Retired { epoch } if *epoch == key))
-        };
-        let has_signers = |flight: &Flight| {
-            let parent = |it: &&Flight| state.vault().flight_of(&it.planned.parent()?);
-            let mut signers = std::iter::successors(Some(flight), parent).map(|it| it.planned.signer);
-            is_live(flight.planned.signer) && signers.all(|key| is_live(key) || !was_live_for(flight, key))
-        };
+        let has_signers = |flight: &Flight| !self.world.operators_leave || is_live(flight.planned.signer);
         let causes = [
             (state.is_halted(), "halted"),
             (state.settled_height() + state.params().confirmation_depth <= self.world.tip(), "settlement"),
             (state.books().unsettled.count > 0, "a withdrawal"),
             (state.epochs().rev().skip(1).any(|old| is_live(old.epoch)), "a retirement"),
-            (state.vault().flights().any(|it| !self.world.operators_leave || has_signers(it)), "a flight"),
+            (state.vault().flights().any(has_signers), "a flight"),
         ];
         causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
     }
@@ -492,8 +532,6 @@ impl Chaos {
         for coin in free.chain(state.young_coins().map(|(_, coin)| coin)).chain(held).chain(flying) {
             assert!(known.insert(coin.outpoint, coin.amount).is_none());
         }
-        // A move that its operators left unsigned may have a child, whose input is then no coin yet.
-        known.retain(|outpoint, _| state.vault().flight_of(&outpoint.txid).is_none());
 
         let mut unspent = BTreeMap::new();
         for transaction in world.chain.iter().flat_map(|block| &block.txdata) {

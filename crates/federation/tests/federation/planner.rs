@@ -1,6 +1,6 @@
 //! The planner under Ledgerline's traffic, and in vaults too small for its rules of thumb.
 
-use federation::{Epoch, Event, FeeRate, Key, Params, Purpose, settlement::Memo};
+use federation::{Epoch, Event, FeeRate, Params, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -152,20 +152,13 @@ fn an_old_key_pays_only_while_the_new_one_cannot_and_its_members_are_present() {
 #[test]
 fn fedimint_5453_a_stuck_payout_gets_a_child_and_is_never_replaced() {
     let mut world = World::small();
-    world.pay(&world.address(0), &[150_000], Some(Memo::Account(Key([1; 32]))));
-    world.settle();
-    // The change of so small a vault is too little for the child, which needs one more coin.
     world.withdraw(149_000);
-    world.market = FeeRate::per_vb(50);
+    (world.market, world.sponsored) = (FeeRate::per_vb(50), false);
     world.advance(20);
-    let planned: Vec<_> = world.planned().collect();
-    let [payout, child] = planned[..] else { panic!("{planned:#?}") };
-    assert_eq!(
-        (&child.purpose, child.inputs.len()),
-        (&Purpose::Child { parent: payout.txid, urgent: true }, 2)
-    );
-    assert!(payout.fee + child.fee >= FeeRate::per_vb(50).of(payout.vbytes + child.vbytes));
-    assert_eq!(world.state.vault().flights().count(), 0);
+    assert_eq!((world.planned().count(), world.state.bumpable().len()), (1, 1));
+    world.sponsored = true;
+    world.advance(10);
+    assert_eq!((world.planned().count(), world.state.vault().flights().count()), (1, 0));
 }
 
 #[test]

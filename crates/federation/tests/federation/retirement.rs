@@ -191,7 +191,7 @@ fn a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_rele
     let moved = deposit(&mut world, 0, BTC);
     world.advance(15);
     let forgetful = world.pay(&world.address(1), &[BTC], None);
-    let strangers = deposit(&mut world, 0, 2_000);
+    let strangers = deposit(&mut world, 0, 4_000);
     world.settle();
     world.unsigned.insert(Epoch(0));
     world.rotate(8..12);
@@ -209,7 +209,7 @@ fn a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount() 
     let mut world = World::small();
     world.rotate(4..8);
     world.advance(30);
-    let [large, small] = [50 * BTC, 2_000].map(|amount| deposit(&mut world, 0, amount));
+    let [large, small] = [50 * BTC, 4_000].map(|amount| deposit(&mut world, 0, amount));
     world.advance(15);
     assert_eq!(
         world.state.held_deposit(&large).unwrap().place,
@@ -287,9 +287,9 @@ fn a_held_deposit_is_followed_beyond_its_move() {
     assert!(is_releasable(&world, &late) && needs(&world, 2).is_empty());
 }
 
-/// A move reaches key 1 after that has retired.
+/// A move waits for its signers while key 1, which it pays, retires. Fees rise, and then rise again over key 1's sweep.
 #[test]
-fn a_retired_keys_sweep_gets_a_child_that_nothing_else_depends_on() {
+fn a_move_to_a_key_that_has_since_retired_is_raised_and_so_is_its_sweep() {
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
     world.rotate(4..8);
     advance_to_retirement(&mut world, 0);
@@ -298,92 +298,13 @@ fn a_retired_keys_sweep_gets_a_child_that_nothing_else_depends_on() {
     world.advance(15);
     world.rotate(8..12);
     advance_to_retirement(&mut world, 1);
-    world.unsigned = [Epoch(1)].into();
-    world.advance(15);
-    world.market = FeeRate::per_vb(6);
-    world.advance(30);
-    assert!(world.planned().all(|it| it.parent().is_none()), "nobody may be left to sign its parent");
+    for (rate, absent) in [(6, 0), (6, 1), (20, 1)] {
+        (world.market, world.unsigned) = (FeeRate::per_vb(rate), [Epoch(absent)].into());
+        world.advance(30);
+        assert!(!is_releasable(&world, &late) && !needs(&world, 1).is_empty());
+        assert_eq!((needs(&world, 0).is_empty(), world.state.books().frozen), (absent == 1, Amount::ZERO));
+    }
     world.unsigned.clear();
     world.advance(30);
-    let child = world.planned().rfind(|it| it.parent().is_some()).expect("it gets no child");
-    assert!(child.is_best_effort() && child.inputs.iter().all(|it| Some(it.outpoint.txid) == child.parent()));
-    assert!(is_releasable(&world, &late) && needs(&world, 1).is_empty());
-}
-
-/// The move waits for its signers while key 1, which it pays, retires. Key 1 may be slow to sign the child, too.
-#[test]
-fn a_move_to_a_key_that_has_since_retired_gets_a_child() {
-    for fees_fall_first in [false, true] {
-        let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
-        world.rotate(4..8);
-        advance_to_retirement(&mut world, 0);
-        let late = deposit(&mut world, 0, BTC);
-        world.unsigned = [Epoch(0)].into();
-        world.advance(15);
-        world.rotate(8..12);
-        advance_to_retirement(&mut world, 1);
-        world.market = FeeRate::per_vb(6);
-        world.advance(30);
-        assert!(world.planned().all(|it| it.parent().is_none()), "nobody may be left to sign its parent");
-
-        world.unsigned = [Epoch(1)].into();
-        world.advance(30);
-        let children: Vec<_> = world.planned().filter(|it| it.parent().is_some()).collect();
-        assert_eq!(children.len(), 1, "it gets one child, however long that is unsigned");
-        let child = children[0];
-        assert_eq!((child.signer, child.destination), (Epoch(1), Epoch(2)));
-        assert!(child.is_best_effort());
-        assert!(child.inputs.iter().all(|it| Some(it.outpoint.txid) == child.parent()));
-        if fees_fall_first {
-            world.market = FeeRate::per_vb(1);
-            world.advance(30);
-            assert!(needs(&world, 0).is_empty());
-        }
-        assert!(!is_releasable(&world, &late) && !needs(&world, 1).is_empty());
-        assert_only_held_money_is_frozen(&world);
-
-        world.unsigned.clear();
-        world.advance(30);
-        assert!(is_releasable(&world, &late) && world.state.needs_of_retired_keys().is_empty());
-    }
-}
-
-/// The move pays key 1. Fees rise, and its child pays key 2, which has retired by the time that the two are mined.
-#[test]
-fn a_held_deposit_is_followed_through_its_moves_child() {
-    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
-    world.rotate(4..8);
-    world.advance(30);
-    let late = deposit(&mut world, 0, 50 * BTC);
-    world.settle();
-    let mut held_back = world.mempool.clone();
-    world.rotate(8..12);
-    world.market = FeeRate::per_vb(20);
-    for _ in 0..15 {
-        world.mine_these(Vec::new());
-        world.report();
-    }
-    let child = world.planned().find(|it| it.is_best_effort() && it.parent().is_some()).unwrap().clone();
-    assert_eq!((child.signer, child.destination), (Epoch(1), Epoch(2)));
-    held_back.extend(world.mempool.iter().filter(|(tx, ..)| tx.compute_txid() == child.txid).cloned());
-    world.mempool.retain(|entry| !held_back.contains(entry));
-    world.market = FeeRate::per_vb(1);
-    world.rotate(4..8);
-    advance_to_retirement(&mut world, 2);
-
-    world.unsigned = [Epoch(2)].into();
-    world.mine_these(held_back.into_iter().map(|(transaction, ..)| transaction).collect());
-    world.advance(30);
-    assert!(needs(&world, 1).is_empty() && !needs(&world, 2).is_empty());
-    assert_eq!(world.state.books().frozen, Amount::ZERO);
-    assert!(!is_releasable(&world, &late));
-}
-
-/// It is not called covered, and yet the stranger who paid it has stopped no withdrawal.
-fn assert_only_held_money_is_frozen(world: &World) {
-    let books = world.state.books();
-    assert!(books.frozen == Amount::ZERO && books.frozen_held > Amount::ZERO, "{books:#?}");
-    let reserve = books.reserve.to_unsigned().unwrap();
-    assert_eq!(books.shortfall, Some(books.frozen_held.checked_sub(reserve).unwrap_or_default()));
-    assert_eq!(world.state.deferral(), None, "a stranger's held deposit has made us short");
+    assert!(is_releasable(&world, &late) && world.state.needs_of_retired_keys().is_empty());
 }

@@ -1,0 +1,283 @@
+//! Reshaping ends, waits for cheap fees but not for ever, and leaves withdrawals their coins.
+
+use bitcoin::Amount;
+use federation::{
+    Amendment, Epoch, Event, FeeRate, Params, Planned, Purpose, governance::Action, settlement::Memo,
+};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::{
+    chaos::{magnitude, run_each_seed},
+    world::{BTC, World, sats},
+};
+
+const PATIENCE: u64 = 60;
+const SPIKE: FeeRate = FeeRate::per_vb(200);
+
+fn coins(world: &World, epoch: u64) -> Vec<Amount> {
+    let pool = world.state.vault().pool(Epoch(epoch));
+    pool.into_iter().flat_map(|pool| pool.largest_first()).map(|coin| coin.amount).collect()
+}
+
+fn reshapes(world: &World) -> impl Iterator<Item = &Planned> {
+    world.planned().filter(|planned| !planned.is_payout())
+}
+
+fn come_to_rest(world: &mut World) {
+    let mut calm = 0;
+    for _ in 0..3_000 {
+        world.advance(1);
+        while world.state.is_review_due() {
+            world.step();
+        }
+        calm = if world.state.vault().flights().next().is_none() { calm + 1 } else { 0 };
+        if calm > world.state.params().sweep_patience_blocks + 2 {
+            return;
+        }
+    }
+    panic!("reshaping goes on");
+}
+
+#[test]
+fn reshaping_ends_from_any_vault_and_leaves_it_in_shape() {
+    run_each_seed(|seed| {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let pool_coins = 20 + magnitude(rng, 1_000);
+        let params = Params {
+            confirmation_depth: 2,
+            pool_coins,
+            max_coins: 2 * pool_coins + magnitude(rng, 1_000),
+            block_vbytes: 2_000 + magnitude(rng, 1_000_000),
+            ..Params::default()
+        };
+        let mut amounts = vec![BTC];
+        for _ in 0..rng.gen_range(1..4) {
+            let (each, spread) = (30_000 + magnitude(rng, 100 * BTC), magnitude(rng, 10 * BTC));
+            amounts.extend((0..magnitude(rng, 3_000)).map(|_| each + magnitude(rng, spread)));
+        }
+        let mut world = World::funded(params, &amounts);
+        for epoch in 0..2 {
+            world.market = FeeRate::per_kvb(100 + magnitude(rng, 20_000));
+            come_to_rest(&mut world);
+            let coins = coins(&world, epoch);
+            let vault: Amount = coins.iter().copied().sum();
+            let piece = (vault / pool_coins).max(sats(100_000));
+            let in_shape = coins.iter().copied().filter(|coin| (piece / 2..=piece * 2).contains(coin));
+            assert!(in_shape.sum::<Amount>() >= vault / 2, "pieces of {piece}: {coins:?}");
+            assert!(coins.len() as u64 <= world.state.params().max_coins);
+            world.rotate(0..4);
+        }
+        let is_idle = |it: &Planned| it.signer == it.destination && it.inputs.len() == it.change.len();
+        assert!(!reshapes(&world).any(is_idle));
+        // Small blocks take several rounds, each of which leaves an eighth of the coins.
+        let inputs: usize = reshapes(&world).map(|it| it.inputs.len()).sum();
+        assert!(inputs <= 4 * (amounts.len() + 2 * pool_coins as usize), "{inputs} inputs");
+    });
+}
+
+/// Twenty valuable coins and 2,000 that are not, after a long calm.
+fn calm_vault() -> World {
+    let params = Params { pool_coins: 20, sweep_patience_blocks: PATIENCE, ..Params::default() };
+    let mut world = World::funded(params, &[vec![BTC; 20], vec![100_000; 2_000]].concat());
+    world.advance(300);
+    world.events.clear();
+    world
+}
+
+fn handing_over_in_a_spike() -> World {
+    let mut world = calm_vault();
+    world.market = SPIKE;
+    world.advance(1);
+    world.rotate(4..8);
+    world.advance(30);
+    world
+}
+
+#[test]
+fn valuable_coins_go_at_once_and_the_small_change_waits_out_a_spike() {
+    let mut world = handing_over_in_a_spike();
+    assert_eq!(coins(&world, 0), [sats(100_000); 2_000]);
+    assert!(world.state.sweep_waits_until(Epoch(0)) > Some(world.state.settled_height()));
+    let before = world.state.reserve();
+    world.market = FeeRate::per_vb(1);
+    world.advance(20);
+    assert!(world.is_retired(0) && world.state.sweep_waits_until(Epoch(0)).is_none());
+    assert!((before - world.state.reserve()).to_sat() < 2_000 * 58 * 3);
+}
+
+#[test]
+fn fees_that_stay_high_hold_up_a_handover_for_no_longer_than_the_patience() {
+    let mut world = handing_over_in_a_spike();
+    let until = world.state.sweep_waits_until(Epoch(0)).unwrap();
+    world.advance(until.since(world.state.settled_height()) + 10);
+    assert!(world.is_retired(0));
+    assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
+}
+
+#[test]
+fn an_amendment_that_ends_the_patience_is_an_emergency_handover() {
+    let mut world = handing_over_in_a_spike();
+    let params = [("sweep_patience_blocks".into(), 0)].into();
+    world.vote(Action::Amend(Amendment { params, ..world.state.amendment() }.into()));
+    world.wait(1_000);
+    assert_eq!(coins(&world, 0), []);
+}
+
+/// A quarter of the history is at 1 sat/vB, and a quarter at 10.
+#[test]
+fn work_grows_less_choosy_the_longer_it_waits() {
+    let waits = [1, 10, 50].map(|rate| {
+        let params = Params { pool_coins: 20, sweep_patience_blocks: PATIENCE, ..Params::default() };
+        let mut world = World::funded(params, &[100_000; 20]);
+        for block in 0..400 {
+            world.market = FeeRate::per_vb([1, 10, 50, 50][block % 4]);
+            world.advance(1);
+        }
+        world.market = FeeRate::per_vb(rate);
+        world.advance(1);
+        world.rotate(4..8);
+        let has_gone = |_: &u64| {
+            let has_gone = world.planned().any(|planned| planned.purpose == Purpose::Sweep);
+            world.advance(1);
+            has_gone
+        };
+        (0..2 * PATIENCE).find(has_gone).unwrap()
+    });
+    assert!(waits[0] == 0 && (13..=17).contains(&waits[1]) && (27..=31).contains(&waits[2]), "{waits:?}");
+}
+
+#[test]
+fn nothing_goes_above_the_highest_fee_rate() {
+    let mut world = calm_vault();
+    world.market = FeeRate::per_vb(501);
+    world.advance(1);
+    world.rotate(4..8);
+    world.advance(2 * PATIENCE);
+    assert_eq!(reshapes(&world).count(), 0);
+    world.market = FeeRate::per_vb(500);
+    world.advance(30);
+    assert!(world.is_retired(0));
+}
+
+/// The members' nodes are cut off for 3,000 blocks, and come back in a spike.
+#[test]
+fn blocks_that_settle_together_do_not_make_a_spike_look_usual() {
+    let mut world = calm_vault();
+    (0..3_000).for_each(|_| world.mine());
+    world.market = SPIKE;
+    while world.state.settled_height() + 6 <= world.tip() {
+        world.report();
+    }
+    world.rotate(4..8);
+    world.advance(30);
+    assert_eq!(coins(&world, 0).len(), 2_000);
+}
+
+#[test]
+fn a_request_that_lacks_coins_hurries_no_dust() {
+    let mut world = handing_over_in_a_spike();
+    world.pay(&world.address(1), &[BTC; 20], Some(Memo::Account(world.account())));
+    world.settle();
+    assert!(matches!(world.withdraw(20 * BTC), Event::Accepted { .. }));
+    world.wait(1_000);
+    assert!(matches!(world.withdraw(19 * BTC + BTC / 2), Event::Deferred { .. }));
+    world.advance(1);
+    assert!(world.state.lacks_liquidity() && coins(&world, 0).len() == 2_000);
+}
+
+#[test]
+fn a_request_that_lacks_coins_hurries_the_merges_that_can_help_it() {
+    let params = Params { pool_coins: 20, sweep_patience_blocks: PATIENCE, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.advance(300);
+    world.market = SPIKE;
+    world.pay(&world.address(0), &[1_000_000; 4_000], Some(Memo::Account(world.account())));
+    world.advance(8);
+    assert_eq!(reshapes(&world).count(), 0, "the merges wait");
+    assert!(matches!(world.withdraw(50 * BTC), Event::Deferred { .. }));
+    world.advance(30);
+    assert!(matches!(world.withdraw(45 * BTC), Event::Accepted { .. }));
+}
+
+#[test]
+fn a_stuck_sweep_is_raised_at_once_only_if_its_coins_are_valuable() {
+    let mut world = calm_vault();
+    world.rotate(4..8);
+    world.wait(1_000);
+    world.market = SPIKE;
+    world.advance(30);
+    let is_valuable = |it: &Planned| it.inputs[0].amount == sats(BTC);
+    let stuck: Vec<_> = world.state.stuck().map(|(flight, _)| &flight.planned).collect();
+    assert!(stuck.len() >= 10 && !stuck.iter().any(|it| is_valuable(it)) && world.state.bumpable().is_empty());
+    assert_eq!(coins(&world, 0), []);
+    world.advance(PATIENCE);
+    assert!(world.is_retired(0));
+}
+
+/// Fees rise as soon as the handover has begun, and a depositor goes on paying the old address the least that it may.
+#[test]
+fn a_handover_that_begins_with_sweep_cost_ends_whatever_depositors_and_fees_do() {
+    let vault = |reserve| {
+        let params = Params { fee_cover_percent: 125, pool_coins: 100, grace_blocks: 40, ..Params::default() };
+        let params = Params { min_deposit: params.least_min_deposit(), ..params };
+        let mut world = World::unfounded(params, 100 * BTC - reserve);
+        world.finish_ceremony();
+        world.pay(&world.address(0), &[BTC; 100], Some(Memo::Reserve));
+        world.settle();
+        world
+    };
+    let start = vault(vault(0).state.sweep_cost().to_sat());
+    let least = start.state.params().min_deposit.to_sat();
+    for rates in [&[5, 13, 29, 500][..], &[200, 400, 500], &[500]] {
+        for (count, memo) in [(1, Memo::Account(start.account())), (100, Memo::Reserve)] {
+            let mut world = start.clone();
+            world.rotate(4..8);
+            for block in 0..30 {
+                world.pay(&world.address(0), &vec![least; count], Some(memo));
+                world.market = FeeRate::per_vb(rates[block.min(rates.len() - 1)]);
+                world.advance(1);
+            }
+            world.advance(60);
+            assert!(world.is_retired(0), "{count} coins a block, and rises to {rates:?}");
+        }
+    }
+}
+
+/// The old key has gone silent, and its moves fill more than a sweep's window.
+#[test]
+fn moves_that_nobody_signs_hold_up_no_sweep() {
+    let params = Params { block_vbytes: 2_000, pool_coins: 20, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.rotate(4..8);
+    world.advance(30);
+    world.unsigned.insert(Epoch(0));
+    world.pay(&world.address(0), &[50_000; 600], None);
+    world.advance(20);
+    assert!(world.state.vault().flights().map(|it| it.planned.vbytes).sum::<u64>() > 8 * 2_000);
+    world.rotate(8..12);
+    world.advance(30);
+    assert!(world.is_retired(1));
+}
+
+/// No block of the log plans more than its share, and the ledger is never given more than its window.
+#[test]
+fn many_coins_are_handed_over_while_payouts_go_on() {
+    let count = std::env::var("VAULT_COINS").map_or(60_000, |count| count.parse().unwrap());
+    let params = Params { block_vbytes: 100_000, max_coins: 2 * count, ..Params::default() };
+    let mut world = World::funded(params, &vec![1_000_000; count as usize]);
+    world.rotate(4..8);
+    while !world.is_retired(0) {
+        assert!(world.tip().0 < count / 200);
+        for _ in 0..4 {
+            let request = world.request(500_000);
+            world.post(&request);
+            let events = world.step_by(250);
+            assert!(events.iter().any(|it| matches!(it, Event::Accepted { .. })));
+            assert!(events.iter().filter(|it| matches!(it, Event::Planned { .. })).count() <= 9);
+        }
+        let sweeps = world.state.vault().flights().filter(|it| it.planned.purpose == Purpose::Sweep);
+        assert!(sweeps.map(|it| it.planned.vbytes).sum::<u64>() <= 8 * 100_000);
+        world.advance(1);
+    }
+}
