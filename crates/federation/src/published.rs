@@ -35,6 +35,12 @@ impl State {
         });
     }
 
+    /// Takes signatures unchecked, for models whose signers are ideal. No node may use this, and `clippy.toml` sees to that.
+    #[cfg(feature = "unsigned-entries")]
+    pub fn presume_published(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
+        self.vault.update(number, |flight| flight.published.signatures = Some(Arc::new(signatures)));
+    }
+
     /// Whether the log lacks this flight's signatures and needs them: it is a payout, or is stuck.
     pub fn wants_signatures(&self, flight: &Flight) -> bool {
         flight.signatures().is_none() && (flight.planned.is_payout() || self.is_stuck(flight))

@@ -122,6 +122,11 @@ fn plan_links(mbit: u32, founders: usize, readers: Option<usize>, replicas: usiz
     Links { mbit, members: members.min(readers), readers, replicas }
 }
 
+/// What `genesis assemble` chooses on this network, for the usual links.
+pub fn usual_params(network: Network, settings: &[(String, String)]) -> Result<Params> {
+    recommended(network, plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS), settings)
+}
+
 /// The one source of what is written, and of what the help lists.
 fn recommended(network: Network, links: Links, settings: &[(String, String)]) -> Result<Params> {
     let choose = |usual: &[_]| Params::recommended(&[&links.settings()[..], usual, settings].concat());

@@ -1,7 +1,7 @@
 //! Custodians pay out of the reserve, and never out of depositors' money.
 
 use federation::{
-    Event, Height, Key, Params, Succession,
+    Event, Height, Key, Params, succession::Succession,
     governance::{Action, Objection},
     withdrawals::Refusal,
 };
@@ -45,7 +45,7 @@ fn the_credit_seasons_and_then_leaves_as_an_ordinary_withdrawal() {
     world.advance(3);
     let request = world.request(BTC / 4);
     let answer = world.ask_as(&secret, &request);
-    assert!(matches!(answer, Some(Event::Refused { reason: Refusal::Unseasoned, .. })), "{answer:?}");
+    assert!(matches!(answer, Some(Event::Refused { reason: Refusal::NotAvailable, .. })), "{answer:?}");
     world.advance(1);
     let request = world.request(BTC / 4);
     assert!(matches!(world.ask_as(&secret, &request), Some(Event::Accepted { .. })));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::OutPoint;
 use federation::{
-    Amendment, Epoch, Event, Genesis, Height, MemberIndex, Params, RULES, State, Statement,
+    Amendment, Epoch, Event, Genesis, Height, MemberIndex, Params, State, Statement,
     epochs::EpochState,
     settlement::{Memo, Observation, Report},
 };

@@ -308,3 +308,13 @@ fn a_move_to_a_key_that_has_since_retired_is_raised_and_so_is_its_sweep() {
     world.advance(30);
     assert!(is_releasable(&world, &late) && world.state.needs_of_retired_keys().is_empty());
 }
+
+
+/// It is not called covered, and yet the stranger who paid it has stopped no withdrawal.
+fn assert_only_held_money_is_frozen(world: &World) {
+    let books = world.state.books();
+    assert!(books.frozen == Amount::ZERO && books.frozen_held > Amount::ZERO, "{books:#?}");
+    let reserve = books.reserve.to_unsigned().unwrap();
+    assert_eq!(books.shortfall, Some(books.frozen_held.checked_sub(reserve).unwrap_or_default()));
+    assert_eq!(world.state.deferral(), None, "a stranger's held deposit has made us short");
+}

@@ -1,13 +1,13 @@
 //! Clients who wish the reserve and the other clients no good. They all act at once, and pay any price.
 
 use bitcoin::{Amount, ScriptBuf, TxOut, WPubkeyHash, hashes::Hash};
-use federation::{Key, Request, RequestId, State, Timestamp, transaction::DUST};
+use federation::{Key, Request, RequestId, State, Timestamp, transaction::{HOOK, MAX_INPUTS}};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::hostile;
 
-/// Asks for all that it has at once, which takes an oversized payout.
+/// Asks for all that it has at once, which is paid in parts.
 const GIANT: Key = Key([1; 32]);
 /// Asks for all that it has, in parts.
 const WHALE: Key = Key([2; 32]);
@@ -21,8 +21,6 @@ pub(super) const STAKES: [(Key, u64); 4] = [(GIANT, 20), (WHALE, 10), (MISER, 15
 const WHALE_PART: Amount = Amount::from_int_btc(50);
 /// Left in an account for its fees.
 const FOR_FEES: Amount = Amount::from_int_btc(1);
-/// A payout of version 3 holds no more.
-const MOST_INPUTS: usize = 172;
 /// They act this often, which is about ten times in each block.
 const PAUSE_MS: u64 = 60_000;
 const CROWD_REQUESTS: usize = 300;
@@ -48,7 +46,7 @@ impl Attackers {
         let anywhere = || ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros());
         let mut orders = vec![(CROWD, hostile::PINNED_AMOUNT, hostile::pinner().script().clone())];
         match self.rng.gen_range(0..10) {
-            // It waits, so that the handover also meets an oversized payout.
+            // It waits, so that the handover also meets a withdrawal in parts.
             0 if state.epochs().count() > 1 => orders.push((GIANT, has(GIANT), anywhere())),
             1..4 => orders.push((WHALE, has(WHALE).min(WHALE_PART), anywhere())),
             4..7 => orders.push((MISER, self.tight_amount(state, has(MISER)), anywhere())),
@@ -63,10 +61,10 @@ impl Attackers {
 
     /// Mostly one coin or a few, and now and then as many as fit a payout.
     fn tight_amount(&mut self, state: &State, most: Amount) -> Amount {
-        let count = if self.rng.gen_ratio(1, 100) { MOST_INPUTS } else { self.rng.gen_range(1..=3) };
+        let count = if self.rng.gen_ratio(1, 100) { MAX_INPUTS } else { self.rng.gen_range(1..=3) };
         let coins = state.vault().pools().take(1).flat_map(|(_, pool)| pool.largest_first().take(count));
-        let fee = state.payout_fee_rate().of(85 + (115 * count as u64).div_ceil(2));
-        let amount = coins.map(|coin| coin.amount).sum::<Amount>().checked_sub(fee + DUST);
+        let fee = state.payout_fee_rate().of(98 + (115 * count as u64).div_ceil(2));
+        let amount = coins.map(|coin| coin.amount).sum::<Amount>().checked_sub(fee + HOOK + state.params().min_deposit);
         amount.filter(|amount| *amount <= most).unwrap_or_default()
     }
 

@@ -209,16 +209,22 @@ impl Clients {
         Ok(())
     }
 
-    /// P4: the ledger has taken this payout, so its outputs must be the oldest withdrawals that are owed.
+    /// P4: the ledger has taken this payout, so its outputs must pay the oldest withdrawals that are owed, or a part of one.
     pub(super) fn receive(&mut self, payout: &Planned, now: Timestamp) -> Result<()> {
         for output in payout.unsigned().output.iter().take(payout.payments.len()) {
-            let (sequence, request) = self.owed.pop_front().context("a payout pays what is not owed")?;
-            let is_right = output.value == request.amount && output.script_pubkey == request.script;
+            let (sequence, request) = self.owed.front_mut().context("a payout pays what is not owed")?;
+            let is_last = payout.part.is_none_or(|part| part.index + 1 == part.count);
+            let is_right = if is_last { output.value == request.amount } else { output.value < request.amount };
+            let is_right = is_right && output.script_pubkey == request.script;
             ensure!(is_right, "payout {} does not pay withdrawal {sequence} in order", payout.txid);
-            if request.account == ACCOUNT {
+            request.amount -= output.value;
+            if request.account != ACCOUNT {
+                *self.loot.entry(request.account).or_default() += output.value.to_sat();
+            } else if is_last {
                 self.waits_ms.push(now.since(request.id.time()));
-            } else {
-                *self.loot.entry(request.account).or_default() += request.amount.to_sat();
+            }
+            if is_last {
+                self.owed.pop_front();
             }
         }
         Ok(())

@@ -39,7 +39,11 @@ impl Member {
     /// Its custodian's vote to hand over.
     pub(super) fn hand_over_to(&self, next: &Self, state: &State) -> Result<Entry> {
         let parent = state.active().context("no key is active")?.epoch;
-        let action = Action::Rotate { parent, committee: Arc::new(next.committee()) };
+        self.carry(Action::Rotate { parent, committee: Arc::new(next.committee()) }, state)
+    }
+
+    /// Its custodian's vote, which is all that a motion needs.
+    pub(super) fn carry(&self, action: Action, state: &State) -> Result<Entry> {
         let motion = Motion { ceremony: state.newest_ceremony().id, expires: state.now() + 60_000, action };
         Ok(Entry::open(&Statement::Propose(motion).seal(state, &self.custodian), state.id())?)
     }

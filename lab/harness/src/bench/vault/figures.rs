@@ -6,7 +6,7 @@ use bitcoin::OutPoint;
 use federation::{Height, Planned, Purpose, State};
 use serde::Serialize;
 
-use super::{clients::Clients, miner::Miner};
+use super::{clients::Clients, miner::Miner, sponsorship::Sponsorship};
 use crate::{bench::percentile, history::ENDLESS};
 
 /// The figures of one scenario. Over several plays, counts add up and the rest are the worst.
@@ -31,6 +31,9 @@ pub struct Figures {
     pub reserve_at_start: i64,
     pub reserve_least: i64,
     pub reserve_at_end: i64,
+    pub sponsor_fees: u64,
+    pub sponsor_month_fees: u64,
+    pub sponsor_children_at_once: u64,
     pub handover_blocks: u64,
     pub sweep_p99_blocks: u64,
     pub handover_vbytes: u64,
@@ -55,7 +58,7 @@ impl Figures {
         combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end, young_coins_at_end);
         // Fewer coins would make the handover easier.
         combine!(u64::min => coins_at_handover);
-        combine!(u64::max => mean_price);
+        combine!(u64::max => mean_price, sponsor_fees, sponsor_month_fees, sponsor_children_at_once);
         combine!(i64::min => reserve_least);
         // These two are of one play, so that they can be compared.
         if other.reserve_at_end - other.reserve_at_start < self.reserve_at_end - self.reserve_at_start {
@@ -73,7 +76,7 @@ pub(super) struct Meter {
     figures: Figures,
     overhead_vbytes: u64,
     fees: u64,
-    /// What all but the children would have cost at the rate of the block that mined them.
+    /// What our transactions would have cost at the rate of the block that mined them.
     market_fees: u64,
     /// The same two for payouts and their children alone, which a sweep would hide.
     payout_fees: u64,
@@ -102,6 +105,10 @@ impl Meter {
         self.figures.reserve_least = self.figures.reserve_least.min(self.figures.reserve_at_end);
     }
 
+    pub(super) fn least_reserve(&self) -> i64 {
+        self.figures.reserve_least
+    }
+
     pub(super) fn activated(&mut self, miner: &Miner, state: &State) {
         self.handover = Some(miner.tip());
         self.unswept = miner.coins.keys().copied().collect();
@@ -116,10 +123,10 @@ impl Meter {
         self.figures.handover_blocks = self.figures.handover_blocks.max(blocks);
     }
 
-    /// A child's fee counts once it is signed, as anyone may yet get it mined.
+    /// A hook counts as a fee, since it never comes back.
     pub(super) fn planned(&mut self, planned: &Planned) {
-        self.fees += planned.fee.to_sat();
-        self.payout_fees += if planned.is_urgent() { planned.fee.to_sat() } else { 0 };
+        self.fees += planned.cost().to_sat();
+        self.payout_fees += if planned.is_payout() { planned.cost().to_sat() } else { 0 };
         if planned.purpose != Purpose::Sweep {
             let payments: usize =
                 planned.unsigned().output[..planned.payments.len()].iter().map(|it| it.size()).sum();
@@ -151,9 +158,7 @@ impl Meter {
             if planned.is_payout() {
                 self.payout_market_fees += miner.rate.fee(planned.vbytes);
             }
-            if planned.parent().is_none() {
-                self.market_fees += miner.rate.fee(planned.vbytes);
-            }
+            self.market_fees += miner.rate.fee(planned.vbytes);
             if miner.tip().since(planned.planned_tip.max(miner.last_rise))
                 > state.params().fee_patience_blocks
             {
@@ -173,7 +178,9 @@ impl Meter {
         self.figures.coins_at_end = miner.coins.len() as u64 - young(state);
     }
 
-    pub(super) fn figures(self, clients: &Clients) -> Figures {
+    pub(super) fn figures(mut self, clients: &Clients, sponsorship: &Sponsorship) -> Figures {
+        self.payout_fees += sponsorship.account(&mut self.figures);
+        self.fees += self.figures.sponsor_fees;
         let unpaid = (clients.waits_ms.len() as u64..clients.sent - clients.fee_too_low).map(|_| ENDLESS);
         let waits = clients.waits_ms.iter().map(|wait_ms| *wait_ms as f64).chain(unpaid);
         let ratio = |part: u64, whole: u64| (100.0 * part as f64 / whole.max(1) as f64).round() / 100.0;

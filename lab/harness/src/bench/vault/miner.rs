@@ -22,7 +22,9 @@ pub(super) struct Miner {
     pub(super) ledger: Ledger,
     /// The federation's addresses.
     pub(super) scripts: HashSet<ScriptBuf>,
-    /// The unspent outputs to them.
+    /// The other scripts whose coins may yet be spent.
+    pub(super) others: HashSet<ScriptBuf>,
+    /// The unspent outputs to the federation.
     pub(super) coins: HashMap<OutPoint, Amount>,
     /// What others pay now.
     pub(super) rate: Rate,
@@ -41,6 +43,7 @@ impl Miner {
         Self {
             ledger: Ledger::new(Limits { block_vbytes, ..Limits::default() }),
             scripts: HashSet::new(),
+            others: [hostile::pinner().script().clone(), ScriptBuf::new_p2a()].into(),
             coins: HashMap::new(),
             rate: Rate::QUIET,
             estimated: Rate::QUIET,
@@ -78,7 +81,7 @@ impl Miner {
         paid.map(drop).map_err(|reason| anyhow!("the ledger refuses a deposit: {reason}"))
     }
 
-    /// Has a hostile recipient of this payout do what it can to keep our children out.
+    /// Has a hostile recipient of this payout do what it can to keep the sponsor's children out.
     pub(super) fn pin(&mut self, payout: &Planned, now: Timestamp) {
         let (market, floor) = (FeeRate::per_kvb(self.rate.0), self.ledger.mempool().min_rate());
         for pin in hostile::pin(payout, market, floor) {
@@ -131,18 +134,21 @@ impl Miner {
                 children.chain([payout]).fold((0, 0), |sum, it| (sum.0 + it.fee, sum.1 + it.tx.vbytes));
             fee / vbytes
         };
-        let payouts = pool.entries().filter(|it| it.tx.version.0 == 3 && pool.parents(&it.tx).is_empty());
+        let is_payout = |it: &&Arc<Entry>| {
+            it.tx.output.last().is_some_and(|last| last.script_pubkey == ScriptBuf::new_p2a())
+                && !self.scripts.contains(&it.tx.output[0].script_pubkey)
+        };
+        let payouts = pool.entries().filter(is_payout);
         let best = payouts.map(with_children).max().filter(|rate| *rate <= MOST_OUTBID);
         self.outbidding = best.map(|rate| Rate((rate + 1) * 1_000));
     }
 
     /// A quarter's blocks would not fit in memory.
     pub(super) fn prune_up_to(&mut self, settled: Height) {
-        let pinner = hostile::pinner();
         while self.pruned < settled {
             self.pruned = self.pruned + 1;
             self.ledger.prune(self.pruned.0 as u32, |script| {
-                self.scripts.contains(script) || script == &**pinner.script()
+                self.scripts.contains(script) || self.others.contains(script)
             });
         }
     }

@@ -1,7 +1,7 @@
 //! The vault on slow and hostile ledgers: the real state machine and the stand-in ledger's model, in virtual time.
 //!
 //! Everything else is ideal. The log orders an entry at once, the `committee` signs at once, and the `relayer`
-//! submits at once. So what the `clients` wait for is the planner alone, and a day takes seconds. Each
+//! submits at once. Only the `sponsorship` is real too. So what the `clients` wait for is the planner alone, and a day takes seconds. Each
 //! [`Scenario`] is played by `play` once for each seed and each start of its run, and the worst figures count.
 
 mod attackers;
@@ -13,6 +13,7 @@ mod miner;
 mod play;
 mod relayer;
 mod scenarios;
+mod sponsorship;
 #[cfg(test)]
 mod tests;
 
@@ -40,12 +41,12 @@ pub struct Plan {
     /// In how many blocks a run asks for its third of the vault.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..=100))]
     pub run_blocks: u64,
-    /// The reserve to start with. By default it is 35 BTC for year and hostile-clients, and 800 for the others.
+    /// The reserve to start with. By default it is 20 BTC for year and hostile-clients, and 800 for the others.
     #[arg(long, value_name = "BTC", value_parser = clap::value_parser!(u64).range(0..=4_000))]
     pub reserve_btc: Option<u64>,
-    // Turn it on to see whether the bids bear late estimates. It is off, and no reason for that is recorded. With 3,
-    // 347 withdrawals of one `year` took more than three blocks, and none more than twelve
-    // (journal/08-raising-a-fee.md).
+    /// What the sponsor's wallet starts with. With 0 nothing gets a child.
+    #[arg(long, value_name = "BTC", default_value_t = scenarios::SPONSOR_BTC, value_parser = clap::value_parser!(u64).range(0..=4_000))]
+    pub sponsor_btc: u64,
     /// By how many blocks the members' fee estimates lag behind the market, as Bitcoin Core's do.
     #[arg(long, value_name = "BLOCKS", default_value_t = 0)]
     pub estimate_lag: u64,
@@ -65,6 +66,7 @@ pub fn run(plan: &Plan, settings: &[(String, String)], say: impl Fn(String) + Sy
     ensure!(!scenarios.is_empty(), "no scenario's name starts with `{}`; --help lists them", plan.scenario);
     for scenario in &mut scenarios {
         scenario.reserve = plan.reserve_btc.map(Amount::from_int_btc).or(scenario.reserve);
+        scenario.sponsor = Amount::from_int_btc(plan.sponsor_btc);
         scenario.estimate_lag = plan.estimate_lag;
     }
     let measure = |scenario: &Scenario| {

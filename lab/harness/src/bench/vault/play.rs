@@ -21,7 +21,8 @@ use super::{
     figures::Meter,
     miner::Miner,
     relayer::Relayer,
-    scenarios::{shares, spread},
+    scenarios::{TEN_MINUTES_MS, shares, spread},
+    sponsorship::Sponsorship,
 };
 
 const START: Timestamp = Timestamp(1_800_000_000_000);
@@ -30,14 +31,15 @@ const MEAN_COIN_SATS: u64 = 20_000_000;
 /// The least and the most time between two blocks of the log. Longer gaps would stop its uptime.
 const LOG_PACE_MS: (u64, u64) = (25, 1_000);
 /// Whatever has not happened after this many blocks of the ledger never will.
-const PATIENCE_BLOCKS: u64 = 1_000;
+const PATIENCE_BLOCKS: u64 = 1_500;
 
 impl Scenario {
     /// Plays it. `settings` override the parameters that `genesis assemble` would choose for its ledger.
     pub fn play(&self, settings: &[(String, String)], seed: u64) -> Result<Figures> {
         let ledger = [("block_interval_ms", self.block_interval_ms), ("block_vbytes", self.block_vbytes)];
         let ledger = ledger.map(|(name, value)| (name.to_owned(), value.to_string()));
-        let mut world = World::new(self, Params::recommended(&[&ledger, settings].concat())?, seed)?;
+        let network = if self.block_interval_ms < TEN_MINUTES_MS { Network::Regtest } else { Network::Bitcoin };
+        let mut world = World::new(self, operator::founding::usual_params(network, &[&ledger, settings].concat())?, seed)?;
         let run = self.run.map_or(String::new(), |run| format!(", run from block {}", run.start));
         let violation = world.play().err().map(|error| format!("seed {seed}{run}: {error:#}"));
         Ok(Figures {
@@ -45,7 +47,7 @@ impl Scenario {
             correct: violation.is_none(),
             violations: violation.into_iter().collect(),
             batch_interval_ms: world.state.params().batch_interval_ms,
-            ..world.meter.figures(&world.clients)
+            ..world.meter.figures(&world.clients, &world.sponsorship)
         })
     }
 }
@@ -60,12 +62,13 @@ struct World<'a> {
     /// What they have posted for the log's next block.
     posted: Vec<Entry>,
     /// When they report next, and how far they had relayed at the last time.
-    next_report: (Timestamp, PlanNumber),
+    next_report: (Timestamp, (PlanNumber, bool)),
     miner: Miner,
     next_block: Timestamp,
     /// Since the doors opened.
     blocks: u64,
     relayer: Relayer,
+    sponsorship: Sponsorship,
     clients: Clients,
     /// While the doors are open to them.
     attackers: Option<Attackers>,
@@ -94,7 +97,8 @@ impl<'a> World<'a> {
         let accounts = Accounts::opening(&balances, &file[..])?;
         let (peer_address, client_address) = ("localhost:2".into(), "localhost:3".into());
         let replicas = vec![Replica { name: "b1".into(), key: [1; 32], peer_address, client_address }];
-        let miner = Miner::new(params.block_vbytes);
+        let mut miner = Miner::new(params.block_vbytes);
+        let sponsorship = Sponsorship::new(&mut miner, scenario.sponsor, START)?;
         let committee = members[0].committee();
         let charter = Charter {
             rules: federation::RULES,
@@ -113,11 +117,12 @@ impl<'a> World<'a> {
             state,
             members,
             posted: Vec::new(),
-            next_report: (START, PlanNumber(0)),
+            next_report: (START, Default::default()),
             miner,
             next_block: NEVER,
             blocks: 0,
             relayer: Relayer::default(),
+            sponsorship,
             attackers: None,
             next_deposit_ms: f64::INFINITY,
             closing_time: NEVER,
@@ -233,6 +238,7 @@ impl<'a> World<'a> {
 
     fn check_the_books(&self) -> Result<()> {
         let books = self.state.books();
+        ensure!(self.meter.least_reserve() >= 0, "the reserve has been below zero");
         ensure!(books.is_balanced() && self.state.recount(), "the books do not balance: {books:?}");
         let owed = self.paid_in - self.clients.withdrawn;
         ensure!(books.liabilities() == owed, "the books owe {}, and not {owed}", books.liabilities());
@@ -278,7 +284,7 @@ impl<'a> World<'a> {
         }
         let relayed = self.relayer.relayed(&self.state);
         if self.next_report.0 <= now || self.next_report.1 != relayed {
-            let (report, chunks) = report(&self.state, &self.miner, relayed);
+            let (report, chunks) = report(&self.state, &self.miner, relayed.0);
             let (members, state) = (&self.members, &self.state);
             let post = |statement| members.iter().filter_map(move |it| it.post(&statement, state));
             entries.extend(post(Statement::Report(report)));
@@ -300,13 +306,30 @@ impl<'a> World<'a> {
                 Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
                     self.paid_in -= deposit.fee
                 }
+                Event::Disbursed { amount, .. } => {
+                    self.paid_in += *amount;
+                    self.sponsorship.repay(*amount, &mut self.miner, now)?;
+                }
                 Event::BlockSettled { height, .. } => self.miner.prune_up_to(*height),
                 // It is no longer ours.
                 Event::CoinLeft { coin, .. } => drop(self.miner.coins.remove(&coin.outpoint)),
                 _ => {}
             }
         }
-        for payout in self.relayer.relay(&mut self.miner.ledger, &self.state, now) {
+        self.relay(now)?;
+        self.relayer.publish_stuck(&mut self.state);
+        self.sponsorship.step(&self.state, &mut self.miner, now);
+        // A child may have brought in a payout that the mempool had refused.
+        self.relay(now)?;
+        if let Some(action) = self.sponsorship.claim(&self.state, self.miner.tip()) {
+            let epoch = self.state.active().context("no key is active")?.epoch;
+            self.posted.push(self.members[epoch.0 as usize].carry(action, &self.state)?);
+        }
+        Ok(())
+    }
+
+    fn relay(&mut self, now: Timestamp) -> Result<()> {
+        for payout in self.relayer.relay(&mut self.miner.ledger, &mut self.state, now) {
             self.clients.receive(&payout, now)?;
             if self.attackers.is_some() {
                 self.miner.pin(&payout, now);

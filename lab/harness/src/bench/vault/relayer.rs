@@ -1,7 +1,7 @@
-//! An ideal signer and relayer: it submits what is planned at once, payouts in order, and again what goes missing.
+//! Ideal signers and relayers: they submit what is planned at once, payouts in turn, and again what goes missing.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
@@ -21,18 +21,21 @@ pub(super) struct Relayer {
     unsent: PlanNumber,
 }
 
+fn signatures(planned: &Planned) -> Vec<Signature> {
+    vec![Signature::from_slice(&[1; 64]).expect("a signature has 64 bytes"); planned.inputs.len()]
+}
+
 impl Relayer {
     pub(super) fn sign(&mut self, planned: &Arc<Planned>) {
-        let signature = Signature::from_slice(&[1; 64]).expect("a signature has 64 bytes");
         #[expect(clippy::disallowed_methods, reason = "the signers are ideal")]
-        let tx = Tx::presumed_signed(planned.signed(&vec![signature; planned.inputs.len()]));
+        let tx = Tx::presumed_signed(planned.signed(&signatures(planned)));
         self.queue.extend(planned.is_payout().then_some(planned.number));
         self.unmined.insert(planned.number, (Arc::clone(planned), tx));
     }
 
-    /// The ledger has taken every payout below this number.
-    pub(super) fn relayed(&self, state: &State) -> PlanNumber {
-        self.queue.front().copied().unwrap_or(state.vault().next_number())
+    /// The ledger has taken every payout below this number. Also says whether it refuses that one.
+    pub(super) fn relayed(&self, state: &State) -> (PlanNumber, bool) {
+        (self.queue.front().copied().unwrap_or(state.vault().next_number()), !self.queue.is_empty())
     }
 
     /// After a block: returns what it has mined. The rest is then submitted again.
@@ -42,41 +45,41 @@ impl Relayer {
         mined.map(|(_, (planned, _))| planned).collect()
     }
 
+    /// Gives the state the signatures of what is stuck, but of no payout before its turn.
+    pub(super) fn publish_stuck(&self, state: &mut State) {
+        let unsigned = state.stuck().filter(|(flight, _)| flight.signatures().is_none());
+        let reshapes = unsigned.map(|(flight, _)| &flight.planned).filter(|planned| !planned.is_payout());
+        reshapes.cloned().collect::<Vec<_>>().iter().for_each(|planned| publish(planned, state));
+    }
+
     /// Submits what is due, and returns the payouts that the ledger has taken for the first time.
-    pub(super) fn relay(&mut self, ledger: &mut Ledger, state: &State, now: Timestamp) -> Vec<Arc<Planned>> {
-        let next = state.vault().next_number();
-        let from = std::mem::replace(&mut self.unsent, next);
+    pub(super) fn relay(&mut self, ledger: &mut Ledger, state: &mut State, now: Timestamp) -> Vec<Arc<Planned>> {
+        let from = std::mem::replace(&mut self.unsent, state.vault().next_number());
+        for (_, (_, tx)) in self.unmined.range(from..).filter(|it| self.queue.binary_search(it.0).is_err()) {
+            submit(tx, ledger, now);
+        }
         let mut taken = Vec::new();
-        if from == next {
-            return taken;
-        }
-        // A child goes in with its parent, until that is mined.
-        let root = |planned: &Planned| {
-            let parent = planned.parent().and_then(|txid| state.vault().flight_of(&txid));
-            parent
-                .map(|it| it.planned.number)
-                .filter(|it| self.unmined.contains_key(it))
-                .unwrap_or(planned.number)
-        };
-        let due: BTreeSet<_> = self.unmined.range(from..).map(|(_, (planned, _))| root(planned)).collect();
-        for number in due.into_iter().filter(|number| self.queue.binary_search(number).is_err()) {
-            self.submit(number, ledger, state, now);
-        }
-        while let Some(&number) = self.queue.front()
-            && self.submit(number, ledger, state, now)
-        {
-            taken.push(Arc::clone(&self.unmined[&number].0));
+        while let Some((planned, tx)) = self.queue.front().map(|number| &self.unmined[number]) {
+            publish(planned, state);
+            if !submit(tx, ledger, now) {
+                break;
+            }
+            taken.push(Arc::clone(planned));
             self.queue.pop_front();
         }
         taken
     }
+}
 
-    /// Submits a transaction, and says whether the mempool has it afterwards.
-    fn submit(&self, number: PlanNumber, ledger: &mut Ledger, _: &State, now: Timestamp) -> bool {
-        let (_, tx) = &self.unmined[&number];
-        if ledger.mempool().get(tx.txid).is_none() {
-            let _judged_below = ledger.submit_package(USER, &[tx.clone()], Guards::default(), now.0 * 1_000);
-        }
-        ledger.mempool().get(tx.txid).is_some()
+fn publish(planned: &Planned, state: &mut State) {
+    #[expect(clippy::disallowed_methods, reason = "the signers are ideal")]
+    state.presume_published(planned.number, signatures(planned));
+}
+
+/// Says whether the mempool has the transaction afterwards.
+fn submit(tx: &Arc<Tx>, ledger: &mut Ledger, now: Timestamp) -> bool {
+    if ledger.mempool().get(tx.txid).is_none() {
+        let _judged_below = ledger.submit_package(USER, std::slice::from_ref(tx), Guards::default(), now.0 * 1_000);
     }
+    ledger.mempool().get(tx.txid).is_some()
 }

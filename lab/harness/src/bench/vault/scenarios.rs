@@ -7,9 +7,11 @@ use rand_distr::StandardNormal;
 use super::market::{DAY_BLOCKS, Market};
 
 const SECOND_MS: u64 = 1_000;
-const TEN_MINUTES_MS: u64 = 600_000;
+pub(super) const TEN_MINUTES_MS: u64 = 600_000;
 /// The largest that the genesis file allows, and eight times what 50 withdrawals a second need.
 const UNLIMITED_VBYTES: u64 = 8_000_000;
+/// The wallet that docs/operating.md recommends.
+pub(super) const SPONSOR_BTC: u64 = 10;
 /// A run starts in each of these blocks in turn, counted from activation: from before it to the final pass.
 const RUN_STARTS: [i64; 8] = [-6, -1, 0, 2, 5, 7, 10, 14];
 
@@ -30,6 +32,8 @@ pub struct Scenario {
     pub estimate_lag: u64,
     /// The part of the vault that is owed to nobody, if not a tenth.
     pub reserve: Option<Amount>,
+    /// What the sponsor's wallet starts with.
+    pub sponsor: Amount,
     /// How many coins the vault starts with. They are worth 0.2 BTC on average, as a devnet's are.
     pub coin_count: usize,
     /// How their values are spread.
@@ -87,6 +91,7 @@ impl Scenario {
             market: Market::Flat { share: 0.0 },
             estimate_lag: 0,
             reserve: None,
+            sponsor: Amount::from_int_btc(SPONSOR_BTC),
             coin_count: 40_000,
             coins: Coins::HeavyTailed,
             withdrawal_rate: 50.0,
@@ -161,7 +166,7 @@ pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {
         handover_at: 45 * 144,
         ..bitcoin("quarter")
     });
-    let reserve = Some(Amount::from_int_btc(35));
+    let reserve = Some(Amount::from_int_btc(20));
     all.push(Scenario {
         reserve,
         withdrawal_rate: 0.05,

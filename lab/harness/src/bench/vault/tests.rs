@@ -1,6 +1,8 @@
 //! The benchmark's scenarios, scaled down. Virtual time makes their figures exact, so they can be asserted.
 
-use super::{Coins, Figures, Run, Scenario};
+use bitcoin::Amount;
+
+use super::{Coins, Figures, Market, Run, Scenario};
 
 fn play_flat(scenario: &Scenario, settings: &[(&str, u64)], seed: u64) -> Figures {
     let settings = [("fee_cover_percent", 0), ("fee_patience_blocks", 3)].iter().chain(settings);
@@ -49,7 +51,6 @@ fn a_heavy_tailed_vault_keeps_its_float_in_less_than_one_coin_in_a_hundred() {
     for seed in 1..=4 {
         let figures = play_flat(&Scenario::ledgerline("test", 1_000), &[], seed);
         assert!(figures.correct && figures.sweep_p99_blocks <= 3, "{figures:#?}");
-        // Each of 200 sweeps has a third output, for its bids.
         assert!(figures.handover_overhead_vbytes < 30_000 + 200 * 43, "{figures:#?}");
     }
 }
@@ -63,9 +64,10 @@ fn deposits_do_not_pile_up() {
 
 #[test]
 fn a_vault_that_cannot_pay_shows_in_the_figures() {
-    let figures = play_flat(&small(1_000), &[("reserve_floor", 10_000_000_000)], 1);
+    let settings = [("reserve_floor", 10_000_000_000), ("withdrawal_fee", 0)];
+    let figures = play_flat(&small(1_000), &settings, 1);
     assert!(figures.refused == figures.sent && figures.wait_p99_ms > 1e12, "{figures:#?}");
-    assert!(figures.correct, "the old epoch retires all the same");
+    assert!(!figures.correct && figures.violations[0].contains("for the old epoch to retire"), "{figures:#?}");
 }
 
 #[test]
@@ -74,4 +76,13 @@ fn with_prices_hostile_clients_delay_nobody_and_leave_the_reserve_no_poorer() {
     let figures = Scenario { blocks: 40, withdrawal_rate: 0.1, ..scenario }.play(&[], 1).unwrap();
     assert!(figures.correct && figures.refused + figures.fee_too_low + figures.late == 0, "{figures:#?}");
     assert!(figures.reserve_at_end >= figures.reserve_at_start, "{figures:#?}");
+}
+
+#[test]
+fn without_a_sponsor_a_rise_makes_payouts_late_and_with_one_it_does_not() {
+    let scenario = Scenario { market: Market::Jump, blocks: 60, handover_at: 24, ..small(20_000) };
+    let with = scenario.play(&[], 1).unwrap();
+    assert!(with.correct && with.late + with.refused == 0 && with.sponsor_fees > 0, "{with:#?}");
+    let without = Scenario { sponsor: Amount::ZERO, ..scenario }.play(&[], 1).unwrap();
+    assert!(without.correct && without.late > 0 && without.sponsor_fees == 0, "{without:#?}");
 }
