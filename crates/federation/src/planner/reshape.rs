@@ -29,6 +29,9 @@ pub(super) const MAX_RESHAPES_PER_BLOCK: usize = 8;
 /// What reshapes leave free: a third for a run, and the rest for the change that its payouts tie up. It is under half,
 /// so that what has settled under a new key is enough to let the rest of the old key's coins go.
 const FREE_PERCENT: u64 = 45;
+/// A coin of more pieces than this is a giant. A split into two costs so much for each new coin that an owner who left
+/// the vault in steps would cost the reserve more than it had paid.
+const GIANT_PIECES: u64 = 3;
 /// Unsettled reshapes fill this many blocks beyond `confirmation_depth`, so that the ledger limits a sweep, and not settlement.
 const WINDOW_BLOCKS: u64 = 2;
 /// A lack of coins hurries only a key that holds one part in this many of the vault. Dust would help no request, and
@@ -75,12 +78,12 @@ impl State {
         due
     }
 
-    /// What the active key has in coins of more than two pieces, what in coins of less than half a piece, and half of its
+    /// What the active key has in coins of more than three pieces, what in coins of less than half a piece, and half of its
     /// value. Arriving coins count as in shape until they settle. It passes over twice `pool_coins` coins at most.
     fn misshapen(&self, pool: &Pool) -> (Amount, Amount, Amount) {
         let piece = self.piece();
         let from = |least| pool.smallest_from(least).map(|coin| coin.amount).sum::<Amount>();
-        let giants = from(piece * 2 + Amount::ONE_SAT);
+        let giants = from(piece * GIANT_PIECES + Amount::ONE_SAT);
         (giants, pool.value() - from(piece / 2), (pool.value() + self.arriving_value()) / 2)
     }
 
@@ -145,10 +148,11 @@ impl State {
     /// coins dear ones. They go last, and are few, so the handover ends one settlement after the others have gone.
     fn choose_sweep(&self, pool: &Pool, bounds: Bounds, is_time: bool, is_alone: bool) -> Option<Cut> {
         let is_due = |coin: &Coin| is_time || bounds.is_valuable(coin);
-        let giants = pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * 2);
+        let giants =
+            pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * GIANT_PIECES);
         let mut lacking = pool.value().checked_sub(bounds.max_value).unwrap_or_default();
         let mut staying = 0..self.params.pool_coins;
-        let others = pool.largest_to(bounds.piece * 2).skip_while(|coin| {
+        let others = pool.largest_to(bounds.piece * GIANT_PIECES).skip_while(|coin| {
             let stays = lacking > Amount::ZERO && staying.next().is_some();
             lacking = lacking.checked_sub(coin.amount).unwrap_or_default();
             stays
@@ -164,7 +168,8 @@ impl State {
 
     /// The active key's largest coins that are out of shape. Small ones are merged only if splits cannot be enough.
     fn choose_shape(&self, pool: &Pool, bounds: Bounds) -> Option<Cut> {
-        let giants = pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * 2);
+        let giants =
+            pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * GIANT_PIECES);
         cut(giants, self.beside_a_handover(bounds)).filter(|it| it.outputs.len() > it.inputs.len()).or_else(
             || {
                 let (_, small, half) = self.misshapen(pool);

@@ -148,6 +148,8 @@ struct Settlement {
     _past_rates: (BTreeMap<u64, Height>, Option<u64>),
     height: Height,
     recent: Vec<SettledBlock>,
+    #[serde(skip_deserializing)]
+    is_start_forgotten: bool,
     agreed: Vec<Summary>,
     chunks: BTreeMap<Digest, Chunk>,
     standing: Standing,

@@ -25,7 +25,8 @@ impl State {
 
     /// Whether every settled block above `height` is remembered, and the block at it too, if that was scanned.
     pub(crate) fn can_rewind_to(&self, height: Height) -> bool {
-        let remembers_all = height + self.settlement.recent.len() as u64 == self.settled_height();
+        let remembers_all = height + self.settlement.recent.len() as u64 == self.settled_height()
+            && !self.settlement.is_start_forgotten;
         self.settled_hash(height).is_some() || (height == self.params.start_height && remembers_all)
     }
 

@@ -99,8 +99,8 @@ fn late_deposits_cannot_take_the_reserve_below_its_floor() {
     let mut world = World::small();
     world.rotate(4..8);
     world.advance(30);
-    world.market = FeeRate::per_vb(100);
-    world.pay(&world.address(0), &[60_000; 100], None);
+    world.market = FeeRate::per_vb(70);
+    world.pay(&world.address(0), &[50_000; 100], None);
     world.settle();
     assert!(world.planned().any(|planned| matches!(planned.purpose, Purpose::Move { .. })));
     assert!(world.state.books().reserve >= SignedAmount::ZERO);

@@ -375,7 +375,12 @@ impl Chaos {
         let world = &self.world;
         let settled = world.state.settled_height().0;
         let remembered = |height: &u64| world.state.settled_hash(Height(*height)).is_some();
-        let oldest = (1..=settled).find(remembered).filter(|oldest| *oldest > 1).unwrap_or(0);
+        let heights = world.events.iter().filter_map(|event| match event {
+            Event::BlockSettled { height, .. } => Some(height.0),
+            _ => None,
+        });
+        let is_start_forgotten = heights.max() > Some(world.state.params().reorg_memory_blocks);
+        let oldest = (1..=settled).find(remembered).filter(|_| is_start_forgotten).unwrap_or(0);
         world.tip().0.saturating_sub(oldest)
     }
 
@@ -397,7 +402,7 @@ impl Chaos {
         }
     }
 
-    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned. 
+    /// Unlike `World::mine`, this mines nothing before its parents, nor anything that is unsigned.
     pub fn mine(&mut self) {
         let world = &mut self.world;
         let txids: Vec<Txid> = world.mempool.iter().map(|(tx, ..)| tx.compute_txid()).collect();

@@ -1,8 +1,9 @@
 //! Custodians pay out of the reserve, and never out of depositors' money.
 
 use federation::{
-    Event, Height, Key, Params, succession::Succession,
+    Event, Height, Key, Params,
     governance::{Action, Objection},
+    succession::Succession,
     withdrawals::Refusal,
 };
 
@@ -80,7 +81,9 @@ fn it_works_during_a_handover_and_changes_no_succession() {
     for (time, entries) in &world.log {
         succession.apply(&hash_at(*time), *time, entries);
     }
-    assert!(succession.volume().number == 1 && succession.volume().namespace == world.state.volume().namespace);
+    assert!(
+        succession.volume().number == 1 && succession.volume().namespace == world.state.volume().namespace
+    );
 }
 
 #[test]

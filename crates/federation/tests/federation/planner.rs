@@ -173,9 +173,9 @@ fn a_snapshot_in_mid_handover_goes_on_exactly_as_the_state_does() {
         world.mine();
         world.post_reports();
         world.post_chunks();
-        let open = |bytes: &Vec<u8>| federation::Entry::open(bytes, restored.id()).unwrap();
-        let entries: Vec<_> = world.outbox.iter().map(open).collect();
         world.step();
+        let open = |bytes: &Vec<u8>| federation::Entry::open(bytes, restored.id()).unwrap();
+        let entries: Vec<_> = world.log.last().unwrap().1.iter().map(open).collect();
         restored.apply(&crate::world::hash_at(world.now), world.now, &entries);
         assert!(restored.snapshot() == world.state.snapshot());
     }

@@ -63,7 +63,7 @@ fn reshaping_ends_from_any_vault_and_leaves_it_in_shape() {
             let coins = coins(&world, epoch);
             let vault: Amount = coins.iter().copied().sum();
             let piece = (vault / pool_coins).max(sats(100_000));
-            let in_shape = coins.iter().copied().filter(|coin| (piece / 2..=piece * 2).contains(coin));
+            let in_shape = coins.iter().copied().filter(|coin| (piece / 2..=piece * 3).contains(coin));
             assert!(in_shape.sum::<Amount>() >= vault / 2, "pieces of {piece}: {coins:?}");
             assert!(coins.len() as u64 <= world.state.params().max_coins);
             world.rotate(0..4);
@@ -208,8 +208,13 @@ fn a_stuck_sweep_is_raised_at_once_only_if_its_coins_are_valuable() {
     world.market = SPIKE;
     world.advance(30);
     let is_valuable = |it: &Planned| it.inputs[0].amount == sats(BTC);
+    assert!(reshapes(&world).any(is_valuable));
     let stuck: Vec<_> = world.state.stuck().map(|(flight, _)| &flight.planned).collect();
-    assert!(stuck.len() >= 10 && !stuck.iter().any(|it| is_valuable(it)) && world.state.bumpable().is_empty());
+    assert!(
+        stuck.len() >= 10 && !stuck.iter().any(|it| is_valuable(it)) && world.state.bumpable().is_empty(),
+        "{}",
+        stuck.len()
+    );
     assert_eq!(coins(&world, 0), []);
     world.advance(PATIENCE);
     assert!(world.is_retired(0));
@@ -219,7 +224,8 @@ fn a_stuck_sweep_is_raised_at_once_only_if_its_coins_are_valuable() {
 #[test]
 fn a_handover_that_begins_with_sweep_cost_ends_whatever_depositors_and_fees_do() {
     let vault = |reserve| {
-        let params = Params { fee_cover_percent: 125, pool_coins: 100, grace_blocks: 40, ..Params::default() };
+        let params =
+            Params { fee_cover_percent: 125, pool_coins: 100, grace_blocks: 40, ..Params::default() };
         let params = Params { min_deposit: params.least_min_deposit(), ..params };
         let mut world = World::unfounded(params, 100 * BTC - reserve);
         world.finish_ceremony();

@@ -206,7 +206,7 @@ fn a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_rele
 /// One move brings two late deposits to key 1, and only the large one is released. Then a rewind undoes that key's sweep.
 #[test]
 fn a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount() {
-    let mut world = World::small();
+    let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
     world.rotate(4..8);
     world.advance(30);
     let [large, small] = [50 * BTC, 4_000].map(|amount| deposit(&mut world, 0, amount));
@@ -308,7 +308,6 @@ fn a_move_to_a_key_that_has_since_retired_is_raised_and_so_is_its_sweep() {
     world.advance(30);
     assert!(is_releasable(&world, &late) && world.state.needs_of_retired_keys().is_empty());
 }
-
 
 /// It is not called covered, and yet the stranger who paid it has stopped no withdrawal.
 fn assert_only_held_money_is_frozen(world: &World) {

@@ -242,7 +242,8 @@ impl World {
     pub fn top_up(&mut self) {
         let (state, params) = (&self.state, self.state.params());
         // The coin adds to what is asked for.
-        let wanted = state.sweep_cost() + params.reserve_floor + state.books().missing + params.max_fee_rate.of(1_000);
+        let wanted =
+            state.sweep_cost() + params.reserve_floor + state.books().missing + params.max_fee_rate.of(1_000);
         let lack = (wanted.to_sat() as i64 - state.reserve().to_sat()).try_into().unwrap();
         self.pay(&state.active().unwrap().group_key.script(), &[lack], Some(Memo::Reserve));
     }

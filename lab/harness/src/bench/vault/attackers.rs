@@ -1,7 +1,10 @@
 //! Clients who wish the reserve and the other clients no good. They all act at once, and pay any price.
 
 use bitcoin::{Amount, ScriptBuf, TxOut, WPubkeyHash, hashes::Hash};
-use federation::{Key, Request, RequestId, State, Timestamp, transaction::{HOOK, MAX_INPUTS}};
+use federation::{
+    Key, Request, RequestId, State, Timestamp,
+    transaction::{HOOK, MAX_INPUTS},
+};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -64,7 +67,10 @@ impl Attackers {
         let count = if self.rng.gen_ratio(1, 100) { MAX_INPUTS } else { self.rng.gen_range(1..=3) };
         let coins = state.vault().pools().take(1).flat_map(|(_, pool)| pool.largest_first().take(count));
         let fee = state.payout_fee_rate().of(98 + (115 * count as u64).div_ceil(2));
-        let amount = coins.map(|coin| coin.amount).sum::<Amount>().checked_sub(fee + HOOK + state.params().min_deposit);
+        let amount = coins
+            .map(|coin| coin.amount)
+            .sum::<Amount>()
+            .checked_sub(fee + HOOK + state.params().min_deposit);
         amount.filter(|amount| *amount <= most).unwrap_or_default()
     }
 

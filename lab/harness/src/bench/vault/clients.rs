@@ -214,7 +214,8 @@ impl Clients {
         for output in payout.unsigned().output.iter().take(payout.payments.len()) {
             let (sequence, request) = self.owed.front_mut().context("a payout pays what is not owed")?;
             let is_last = payout.part.is_none_or(|part| part.index + 1 == part.count);
-            let is_right = if is_last { output.value == request.amount } else { output.value < request.amount };
+            let is_right =
+                if is_last { output.value == request.amount } else { output.value < request.amount };
             let is_right = is_right && output.script_pubkey == request.script;
             ensure!(is_right, "payout {} does not pay withdrawal {sequence} in order", payout.txid);
             request.amount -= output.value;

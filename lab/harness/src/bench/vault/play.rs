@@ -38,8 +38,13 @@ impl Scenario {
     pub fn play(&self, settings: &[(String, String)], seed: u64) -> Result<Figures> {
         let ledger = [("block_interval_ms", self.block_interval_ms), ("block_vbytes", self.block_vbytes)];
         let ledger = ledger.map(|(name, value)| (name.to_owned(), value.to_string()));
-        let network = if self.block_interval_ms < TEN_MINUTES_MS { Network::Regtest } else { Network::Bitcoin };
-        let mut world = World::new(self, operator::founding::usual_params(network, &[&ledger, settings].concat())?, seed)?;
+        let network =
+            if self.block_interval_ms < TEN_MINUTES_MS { Network::Regtest } else { Network::Bitcoin };
+        let mut world = World::new(
+            self,
+            operator::founding::usual_params(network, &[&ledger, settings].concat())?,
+            seed,
+        )?;
         let run = self.run.map_or(String::new(), |run| format!(", run from block {}", run.start));
         let violation = world.play().err().map(|error| format!("seed {seed}{run}: {error:#}"));
         Ok(Figures {

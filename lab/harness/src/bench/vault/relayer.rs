@@ -53,7 +53,12 @@ impl Relayer {
     }
 
     /// Submits what is due, and returns the payouts that the ledger has taken for the first time.
-    pub(super) fn relay(&mut self, ledger: &mut Ledger, state: &mut State, now: Timestamp) -> Vec<Arc<Planned>> {
+    pub(super) fn relay(
+        &mut self,
+        ledger: &mut Ledger,
+        state: &mut State,
+        now: Timestamp,
+    ) -> Vec<Arc<Planned>> {
         let from = std::mem::replace(&mut self.unsent, state.vault().next_number());
         for (_, (_, tx)) in self.unmined.range(from..).filter(|it| self.queue.binary_search(it.0).is_err()) {
             submit(tx, ledger, now);
@@ -79,7 +84,8 @@ fn publish(planned: &Planned, state: &mut State) {
 /// Says whether the mempool has the transaction afterwards.
 fn submit(tx: &Arc<Tx>, ledger: &mut Ledger, now: Timestamp) -> bool {
     if ledger.mempool().get(tx.txid).is_none() {
-        let _judged_below = ledger.submit_package(USER, std::slice::from_ref(tx), Guards::default(), now.0 * 1_000);
+        let _judged_below =
+            ledger.submit_package(USER, std::slice::from_ref(tx), Guards::default(), now.0 * 1_000);
     }
     ledger.mempool().get(tx.txid).is_some()
 }

@@ -67,7 +67,10 @@ fn a_vault_that_cannot_pay_shows_in_the_figures() {
     let settings = [("reserve_floor", 10_000_000_000), ("withdrawal_fee", 0)];
     let figures = play_flat(&small(1_000), &settings, 1);
     assert!(figures.refused == figures.sent && figures.wait_p99_ms > 1e12, "{figures:#?}");
-    assert!(!figures.correct && figures.violations[0].contains("for the old epoch to retire"), "{figures:#?}");
+    assert!(
+        !figures.correct && figures.violations[0].contains("for the old epoch to retire"),
+        "{figures:#?}"
+    );
 }
 
 #[test]
