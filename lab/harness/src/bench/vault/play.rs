@@ -103,7 +103,7 @@ impl<'a> World<'a> {
         let (peer_address, client_address) = ("localhost:2".into(), "localhost:3".into());
         let replicas = vec![Replica { name: "b1".into(), key: [1; 32], peer_address, client_address }];
         let mut miner = Miner::new(params.block_vbytes);
-        let sponsorship = Sponsorship::new(&mut miner, scenario.sponsor, START)?;
+        let sponsorship = Sponsorship::new(&mut miner, scenario.sponsor);
         let committee = members[0].committee();
         let charter = Charter {
             rules: federation::RULES,
@@ -313,7 +313,7 @@ impl<'a> World<'a> {
                 }
                 Event::Disbursed { amount, .. } => {
                     self.paid_in += *amount;
-                    self.sponsorship.repay(*amount, &mut self.miner, now)?;
+                    self.sponsorship.repay(*amount);
                 }
                 Event::BlockSettled { height, .. } => self.miner.prune_up_to(*height),
                 // It is no longer ours.
@@ -359,6 +359,7 @@ impl<'a> World<'a> {
         self.paid_in += Amount::from_sat(deposits.iter().sum());
         self.miner.deposit(&self.key()?.script(), &deposits, Memo::Account(ACCOUNT), now)?;
         self.send_hostile_coins(now)?;
+        self.sponsorship.top_up(&mut self.miner, now)?;
         self.clients.note_block(&self.state, now);
 
         self.miner.mine(now);

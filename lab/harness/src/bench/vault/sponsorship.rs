@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anyhow::Result;
-use bitcoin::{Amount, Txid};
+use bitcoin::{Amount, TxOut, Txid};
 use federation::{FeeRate, Height, Key, State, Timestamp, governance::Action};
 use sponsor_model::Modelled;
 
@@ -16,6 +16,8 @@ const WALLET_COINS: u64 = 600;
 
 pub(super) struct Sponsorship {
     sponsor: Modelled,
+    /// What the ledger's next block pays into its wallet.
+    top_ups: Vec<TxOut>,
     /// What it had to go by at its last step.
     seen: (Height, FeeRate, usize, usize),
     /// The payouts that it has given a child.
@@ -28,14 +30,13 @@ pub(super) struct Sponsorship {
 }
 
 impl Sponsorship {
-    pub(super) fn new(miner: &mut Miner, wallet: Amount, now: Timestamp) -> Result<Self> {
+    pub(super) fn new(miner: &mut Miner, wallet: Amount) -> Self {
         let sponsor = Modelled::keeping("p1", 1, WALLET_COINS);
         miner.others.insert(sponsor.script().clone());
-        if wallet > Amount::ZERO {
-            miner.pay(sponsor.funding(wallet.to_sat(), WALLET_COINS), now)?;
-        }
+        let mut top_ups = sponsor.funding(wallet.to_sat(), WALLET_COINS);
+        top_ups.retain(|output| output.value > Amount::ZERO);
         let (seen, payouts, most_children, last_vote, dearest_month, repaid) = Default::default();
-        Ok(Self { sponsor, seen, payouts, most_children, last_vote, dearest_month, repaid })
+        Self { sponsor, top_ups, seen, payouts, most_children, last_vote, dearest_month, repaid }
     }
 
     /// Lets it act, if anything that it looks at has changed.
@@ -64,9 +65,14 @@ impl Sponsorship {
         (amount > Amount::ZERO).then_some(Action::Disburse { account: ACCOUNT, amount })
     }
 
-    pub(super) fn repay(&mut self, amount: Amount, miner: &mut Miner, now: Timestamp) -> Result<()> {
+    pub(super) fn repay(&mut self, amount: Amount) {
         self.repaid += amount;
-        miner.pay(self.sponsor.funding(amount.to_sat(), 1), now)
+        self.top_ups.extend(self.sponsor.funding(amount.to_sat(), 1));
+    }
+
+    /// Just before a block, so that no rise in fees evicts the payment.
+    pub(super) fn top_up(&mut self, miner: &mut Miner, now: Timestamp) -> Result<()> {
+        if self.top_ups.is_empty() { Ok(()) } else { miner.pay(std::mem::take(&mut self.top_ups), now) }
     }
 
     /// Fills in its figures, and takes what it is still owed off the reserve. Gives what it has spent on payouts.
