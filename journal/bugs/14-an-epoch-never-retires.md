@@ -1,6 +1,6 @@
 # 14. An epoch never retires
 
-**Status:** partly fixed, and the rest given up
+**Status:** fixed
 
 **Found by:** our own list of known weaknesses. An independent tester of the money rules reproduced it at `d894cfd`.
 
@@ -31,6 +31,9 @@ A stub only for sweeps that nothing backed left history 30186 stuck, in which ot
 **Review.** Reviews found a sweep that spent its bids while a large coin was on its way, and a `sweep_cost` that was short for write-offs with flat fees. Both are mended. The fix eased one clause of `lab/outside`. [The longer notes](notes.md#bug-14) have the details.
 
 **Given up.** A coin that is worth less than its own transaction can move only with other money. A payment to the reserve supplies that: `a_payment_to_the_reserve_ends_a_handover_that_the_vault_cannot_pay_for`.
-With flat fees its write-off also waits for an overdrawn reserve, as in histories 1007476 and, with seasoning, 40448: `known_bug_14_with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.
+With flat fees its write-off also waits for an overdrawn reserve, as in histories 1007476 and, with seasoning, 40448: `with_flat_fees_a_coin_that_cannot_be_swept_alone_holds_up_no_retirement`.
 The key can retire only if that coin is left, which costs its value, or is moved with another, which costs a fee. An overdrawn reserve has nothing, so depositors would pay either, for a coin that any stranger can send. That is [bug 11](11-a-gift-of-dust-drains-the-reserve.md).
 We tried allowing the write-off once the reserve is overdrawn anyway, and that same test then failed at the check that no cost of dust overdraws it. So the retirement waits, with an alarm, for a top-up.
+
+**Fixed in rules 3.** A sponsor can raise any sweep, whatever its coins hold, and no sweep overdraws the reserve, so a write-off no longer waits behind one. What is left is [bug 10](10-rises-in-fees-overdraw-the-reserve.md): a reserve below `sweep_cost` may wait for a top-up.
+The known case began with an empty reserve, which is now that bug. It begins with exactly `sweep_cost` instead, and pays the tiny coin both early and late. The random histories in which fees stay up now end at `max_fee_rate`. [The design](../48-reshaping.md) has the rest.

@@ -19,7 +19,7 @@ The costs here are summaries, and most have not been measured.
 | 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | fixed | A payment of less than 29,915 sat to the reserve is lost. |
 | 12 | [An epoch retired while a reorganisation could still undo its work](12-retirement-before-seasoning.md) | fixed | A handover takes `seasoning_blocks` longer, about 11 hours on Bitcoin. A lost deposit takes a vote before its epoch retires. |
 | 13 | [Held deposits became impossible to release](13-held-deposits-that-could-not-be-released.md) | fixed | Anyone can keep the old operators for longer with a small late deposit. A move can cost the reserve all that was paid in. |
-| 14 | [An epoch never retires](14-an-epoch-never-retires.md) | partly fixed, and the rest given up | Handing over a vault of under 0.006 BTC can cost the highest rate. An old key can be sent a coin. |
+| 14 | [An epoch never retires](14-an-epoch-never-retires.md) | fixed | It takes a funded sponsor, and a handover can wait a week for cheap fees. |
 | 15 | [An accepted withdrawal is never mined](15-an-accepted-withdrawal-is-never-mined.md) | fixed | A payout ties up at least 0.008 BTC, and the vault's last coins cost 150,000 sat or more. A new deferral, `fees_too_high`. |
 | 16 | [Crumbs of credited deposits are left under a retired key](16-crumbs-under-a-retired-key.md) | fixed | Nothing beyond bug 10's. |
 | 17 | [A withdrawal that a deep reorganisation strands is never paid](17-a-stranded-withdrawal-is-never-paid.md) | fixed, but for the delay of bug 94 | Deposits must season for as long as custodians can rewind. Each transaction has a hook of 240 sat. |

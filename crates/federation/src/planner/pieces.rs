@@ -16,7 +16,7 @@ const MIN_PIECE: Amount = Amount::from_sat(100_000);
 /// A further output must be worth this many times what it costs to make and to spend, or high fees would eat the vault.
 const MIN_WORTH: u64 = 20;
 /// A coin is valuable if it is worth more than this many times its fee. Former members should not keep it for a week.
-pub(super) const VALUABLE_FEES: u64 = 1_000;
+const VALUABLE_FEES: u64 = 1_000;
 
 impl Params {
     /// The size of a piece in a vault of this value.

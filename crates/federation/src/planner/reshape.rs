@@ -13,7 +13,7 @@ use super::{
     draft::Draft,
     moves::MOVE_WORTH,
     patience::Work,
-    pieces::{Bounds, Cut, VALUABLE_FEES, cut},
+    pieces::{Bounds, Cut, cut},
 };
 use crate::{
     Epoch, Event, Height, Purpose, State,
@@ -194,12 +194,11 @@ impl State {
     pub(crate) fn may_bump_reshape(&self, Flight { planned, .. }: &Flight) -> bool {
         let (value, fee) = (value_of(&planned.inputs), self.sweep_fee_rate().of(planned.vbytes));
         let due = self.planner.patience.due_since(Work::Sweep(planned.signer));
+        let bounds = self.bounds(value);
+        let has_valuables = planned.inputs.iter().any(|coin| bounds.is_valuable(coin));
         let is_urgent = match planned.purpose {
             Purpose::Move { .. } => value >= fee * MOVE_WORTH,
-            _ => {
-                due.is_some() && value > fee * VALUABLE_FEES
-                    || self.lacks_liquidity() && value >= self.piece() / 2
-            }
+            _ => due.is_some() && has_valuables || self.lacks_liquidity() && value >= self.piece() / 2,
         };
         !self.are_fees_too_high() && (is_urgent || self.is_time_for(due.unwrap_or(planned.planned_tip)))
     }

@@ -11,7 +11,7 @@ pub(super) const TEN_MINUTES_MS: u64 = 600_000;
 /// The largest that the genesis file allows, and eight times what 50 withdrawals a second need.
 const UNLIMITED_VBYTES: u64 = 8_000_000;
 /// The wallet that docs/operating.md recommends.
-pub(super) const SPONSOR_BTC: u64 = 10;
+pub(super) const SPONSOR_BTC: u64 = 7;
 /// A run starts in each of these blocks in turn, counted from activation: from before it to the final pass.
 const RUN_STARTS: [i64; 8] = [-6, -1, 0, 2, 5, 7, 10, 14];
 
