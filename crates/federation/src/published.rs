@@ -46,13 +46,6 @@ impl State {
         flight.signatures().is_none() && (flight.planned.is_payout() || self.is_stuck(flight))
     }
 
-    /// The flights whose signatures something waits for: unpassed payouts, oldest first, and then whatever else is stuck.
-    pub fn unpublished(&self) -> impl Iterator<Item = &Flight> {
-        let others =
-            self.stuck().map(|(flight, _)| flight).filter(|it| it.orphaned || !it.holds_back_payouts());
-        self.vault.unsigned_payouts().chain(others.filter(|flight| flight.signatures().is_none()))
-    }
-
     /// Whether the log wants the signatures of the flight with this number, and would look at this author's.
     pub fn takes_signatures(&self, author: &Key, number: PlanNumber) -> bool {
         let flight = self.vault.flight(number);

@@ -208,12 +208,12 @@ fn the_log_keeps_signatures_only_if_they_are_valid_and_gives_a_liar_one_try() {
     let tries =
         [(0, swapped), (1, good[..1].to_vec()), (0, good.clone()), (4, good.clone()), (2, good.clone())];
     for (member, signatures) in tries {
-        assert_eq!(world.state.unpublished().count(), 1);
+        assert_eq!(world.state.vault().unsigned_payouts().count(), 1);
         world.say(member, Statement::Signed { number: payout.number, signatures });
         world.step();
     }
     assert_eq!(world.state.vault().flight(payout.number).unwrap().signed(), Some(payout.signed(&good)));
-    assert_eq!(world.state.unpublished().count(), 0);
+    assert_eq!(world.state.vault().unsigned_payouts().count(), 0);
 }
 
 #[test]
