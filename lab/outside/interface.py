@@ -407,6 +407,16 @@ class Interface:
             listed = [item["id"] for item in self.get(f"transfers?account={account}")["items"]]
             self.expect("both accounts list it", listed == [request["id"]], listed)
 
+    def disbursement(self):
+        payee = Account(self.rng).key
+        words = f"devnet vote priced disburse --account {bitcoin.bech32('ll', [], bytes.fromhex(payee))} --amount"
+        self.custody(f"{words} {self.get('reserves')['assets']}", 1)
+        self.custody(f"{words} 70000")
+        self.expect("the reserve pays the account", until(lambda: self.get(f"accounts/{payee}")["balance"] == 70_000))
+        books = self.get("reserves")
+        owed = books["balances"] + books["held"]["amount"] + books["unsettled"]["amount"]
+        self.expect("and the books still add up", books["assets"] == owed + books["reserve"], books)
+
     def amendments(self):
         for setting in ("confirmation_depth=9", "nonsense=1", "fee_cover_percent=151"):
             self.custody(f"motion new amend --set {setting} --genesis priced/genesis.toml --out no.motion", 1)
@@ -434,6 +444,7 @@ def report(binary, folder):
         for step in (run.bench, run.deep_reorganisation, run.audit, run.mute_connection, run.down_and_up, run.prices):
             step()
         run.transfers()
+        run.disbursement()
         run.amendments()
     finally:
         for host in [*HOSTS, "priced"]:

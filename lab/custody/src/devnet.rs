@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bitcoin::{OutPoint, Txid};
-use federation::{Epoch, Height, governance::Action};
+use federation::{Amount, Epoch, Height, governance::Action};
 use harness::{
     Devnet, Options, Rotation,
     devnet::{Amendment, Carried, Manifest, expand_names, expand_replicas},
@@ -149,6 +149,15 @@ enum Motion {
         #[arg(long)]
         account: gateway::api::AccountName,
     },
+    /// Pay an account from the reserve.
+    Disburse {
+        /// The account to credit.
+        #[arg(long)]
+        account: gateway::api::AccountName,
+        /// In satoshis.
+        #[arg(long, value_name = "SAT")]
+        amount: u64,
+    },
     /// Stop waiting for a deposit that a deep reorganisation took away.
     Abandon {
         /// Its transaction.
@@ -168,6 +177,9 @@ impl From<Motion> for Action {
             Motion::Abandon { txid } => Action::Abandon { txid },
             Motion::Resume { height } => Action::Resume { height: Height(height) },
             Motion::Release { deposit, account } => Action::Release(vec![(deposit, account.0)]),
+            Motion::Disburse { account, amount } => {
+                Action::Disburse { account: account.0, amount: Amount::from_sat(amount) }
+            }
             Motion::Pass { txid } => Action::Pass { txid },
         }
     }
