@@ -25,6 +25,7 @@ use cli::print::Format;
 #[derive(clap::Args)]
 #[command(
     mut_arg("signers", |arg| arg.default_value("64")),
+    mut_arg("sponsors", |arg| arg.default_value_if("places", "providers", "2")),
     mut_arg("replicas", |arg| arg.default_value_if("places", "providers", "7")),
     mut_arg("gateways", |arg| arg.default_value("2").default_value_if("places", "providers", "5")),
     mut_arg("coins", |arg| arg.default_value("40000")),

@@ -103,7 +103,7 @@ fn a_handover_at_five_providers_of_which_one_is_lost() {
     assert!(0.0 < figure("read_p50_ms") && figure("read_p50_ms") <= figure("read_p99_ms"), "{report:#}");
     assert!(figure("ack_p99_ms").max(figure("read_p99_ms")) < harness::history::ENDLESS, "{report:#}");
     let progress = String::from_utf8(output.stderr).unwrap();
-    assert!(progress.contains("cut off g1, b1, b6, s1, s6, s11\n"), "{progress}");
+    assert!(progress.contains("cut off g1, b1, b6, s1, s6, s11, p1\n"), "{progress}");
     assert!(String::from_utf8_lossy(&bench("--network regions", 2).stderr).contains("--network providers"));
 }
 
