@@ -31,6 +31,8 @@ That first let a depositor of 255 times the vault, who left in steps, cost the r
 All parts are under one key, so that one committee signs the turn.
 Where signing is slower than batching, two turns are unsigned at the end of nearly every block. A withdrawal in parts is then accepted only in a block that also brings signatures, so it may need a few tries, and under a load that fills every batch it waits behind the others. That was not measured.
 
+**A batch under a key that cannot pay waits for no turn.** At first it did, and the test of a dead committee on real processes failed in one run of two: custodians passed the two payouts that they could see, and the batch then closed and blocked everything again.
+
 **Signatures outlive a rewind.** A settled block remembers the whole flight. So an undone payout can be sent and raised by anyone at once, even if its committee has gone.
 
 **Rule of seasoning.** Off regtest, `seasoning_blocks` must be at least `reorg_memory_blocks`. We did not make a plain devnet's memory follow its seasoning of 0, because no resume would then be possible there, and the runbook's drill for a deep reorganisation would freeze it.

@@ -110,6 +110,16 @@ fn requests_share_one_batch_which_closes_in_the_block_that_frees_a_turn() {
 }
 
 #[test]
+fn a_dead_committees_batch_becomes_a_payout_that_custodians_can_pass_with_the_others() {
+    let mut world = behind_two_unsigned_payouts();
+    world.members[..2].iter_mut().for_each(|member| member.up = false);
+    world.wait(world.state.params().presence_ms);
+    assert_eq!(payouts(&world), 2, "the active key may come back, and has no other to hold up");
+    world.rotate(4..8);
+    assert_eq!((payouts(&world), world.state.batched().count()), (3, 0));
+}
+
+#[test]
 fn a_snapshot_keeps_the_batch_waiting_and_an_amendment_closes_it_under_the_old_terms() {
     let mut world = behind_two_unsigned_payouts();
     world.state = world.state.restore(&world.state.snapshot()).unwrap();
