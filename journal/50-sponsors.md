@@ -80,4 +80,5 @@ The old ones failed, and were marked so. The new ones pass, but only because the
 
 - None of this has run against Bitcoin Core. The stand-in's anchors, expiry and conflicting children come from our reading of it. Packages pass between real nodes only opportunistically, and there is one node here.
 - A statement proves what was paid, but not that each parent was the federation's.
+- A sponsor acts only on a confirmed, present state, since an old one has old fee rates. So it raises no fee while the log stands still or fewer than t signers run.
 - A wiped sponsor reads every block since `first_block`, and raises no fee meanwhile.

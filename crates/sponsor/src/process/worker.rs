@@ -111,7 +111,8 @@ impl Worker {
         }
         // An old state has old fee rates.
         if !self.progress.is_caught_up() {
-            return Ok(Some("it has not caught up with the log".into()));
+            let doubt = self.progress.doubt().map(|doubt| format!(": {doubt}")).unwrap_or_default();
+            return Ok(Some(format!("it has not caught up with the log{doubt}")));
         }
         let state = Arc::clone(&states.borrow());
         let report = self.sponsor.step(&state, &mut self.node)?;
