@@ -45,6 +45,7 @@ enum Step {
     Release(u8),
     Pass(u8),
     Lie { basis: u8, changes: Vec<(u16, u8)> },
+    Disburse { amount: Size },
 }
 
 /// Spread evenly over orders of magnitude, up to 22 coins.
@@ -57,7 +58,7 @@ impl Size {
     }
 }
 
-/// Any bytes are a history. The last one has failed before.
+/// Any bytes are a history. The last one failed under earlier rules.
 pub fn seeds() -> Vec<Vec<u8>> {
     let rng = &mut rng();
     let random = (0..32).map(|_| (0..600).map(|_| rng.r#gen()).collect());
@@ -126,7 +127,7 @@ fn play(world: &mut World, step: Step) -> Option<()> {
             (0..depth).for_each(|_| world.mine_these(Vec::new()));
             world.mine_these(lost);
         }
-        Step::Market(rate) => world.market = FeeRate(u64::from(rate % 1_000)),
+        Step::Market(rate) => world.market = FeeRate::per_kvb(u64::from(rate) * 16),
         Step::Wait { quarters } => drop(world.step_by(250 * u64::from(quarters))),
         Step::Toggle { member } => world.members[usize::from(member) % 8].up ^= true,
         Step::StopSigning { epoch } => {
@@ -154,6 +155,7 @@ fn play(world: &mut World, step: Step) -> Option<()> {
             let txid = pick(world.state.vault().flights().map(|flight| flight.planned.txid), index)?;
             world.vote(Action::Pass { txid });
         }
+        Step::Disburse { amount } => world.vote(Action::Disburse { account: world.account(), amount: sats(amount.sats()) }),
         Step::Lie { basis, changes } => lie(world, basis, &changes)?,
     }
     None
