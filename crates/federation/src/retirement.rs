@@ -63,6 +63,7 @@ impl State {
     pub(crate) fn retire_emptied_epochs(&mut self) {
         let emptied = |record: &&EpochRecord| {
             self.epoch_state(record) == EpochState::Sweeping
+                && self.is_relieved(record)
                 && self.vault.pool(record.epoch).is_none()
                 && !self.young_tallies().contains_key(&record.epoch)
                 && !self.planner.is_batching(record.epoch)

@@ -83,8 +83,11 @@ impl Cornered {
     ) -> Option<Result<(), Refusal>> {
         let nonces =
             (1..4).map(|member| (MemberIndex(member), signing::nonces(1, &mut self.world.rng).1)).collect();
-        let session =
-            Session::start(self.world.state.newest_ceremony().key().unwrap(), vec![[7; 32]], nonces);
+        let session = Session::start(
+            self.world.state.ceremonies().next().unwrap().key().unwrap(),
+            vec![[7; 32]],
+            nonces,
+        );
         let call = Call::Sign {
             session: SessionId(0),
             subject,
@@ -140,6 +143,23 @@ fn nothing_is_signed_without_a_mandate() {
     assert_eq!(node.ask(other, 0), Some(Err(Refusal::NoMandate)));
     assert_eq!(node.ask(Subject::Proof(KeyId(0)), 1), Some(Err(Refusal::NoMandate)), "that key is proven");
     assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::NoNonce)), "a refusal uses up its nonce too");
+}
+
+#[test]
+fn a_member_that_leaves_answers_only_once_the_block_is_confirmed() {
+    let mut world = World::funded(4, 4, 100);
+    world.rotate(0..3);
+    (world.mining, world.polls_fail) = (false, true);
+    let first = world.planned.len();
+    world.waits_over(ms(200));
+    let payout = world.planned[first..].iter().find(|(_, planned)| planned.is_payout()).unwrap().1.clone();
+    let signer = world.net.nodes[3].signer.take().unwrap();
+    let mut node = Cornered { world, signer, payout: (*payout).clone() };
+    node.reconnect();
+    node.order(1);
+    assert_eq!(node.ask(node.planned(), 0), None);
+    let confirmed = Input::Confirmed(node.world.state.position());
+    assert!(matches!(node.give(confirmed), Some(Reply::Answer(_, Ok(_)))));
 }
 
 #[test]
