@@ -144,39 +144,34 @@ impl State {
         Bounds { budget, ..bounds }
     }
 
-    /// An old key's largest coins. Those that stay free for now are its pieces, since giants fund few payouts and small
-    /// coins dear ones. They go last, and are few, so the handover ends one settlement after the others have gone.
+    /// An old key's coins that are out of shape, and then its pieces. So what stays free meanwhile suits payouts, and is
+    /// few coins: the handover ends one settlement after the others have gone.
     fn choose_sweep(&self, pool: &Pool, bounds: Bounds, is_time: bool, is_alone: bool) -> Option<Cut> {
         let is_due = |coin: &Coin| is_time || bounds.is_valuable(coin);
-        let giants =
-            pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * GIANT_PIECES);
-        let mut lacking = pool.value().checked_sub(bounds.max_value).unwrap_or_default();
-        let mut staying = 0..self.params.pool_coins;
-        let others = pool.largest_to(bounds.piece * GIANT_PIECES).skip_while(|coin| {
-            let stays = lacking > Amount::ZERO && staying.next().is_some();
-            lacking = lacking.checked_sub(coin.amount).unwrap_or_default();
-            stays
-        });
+        // A giant that has to stay funds one payout, so the other coins keep their own share free.
+        let giant =
+            pool.largest_first().next().map(|it| it.amount).filter(|it| *it > bounds.piece * GIANT_PIECES);
+        let its_share = giant.unwrap_or_default() / 100 * (100 - FREE_PERCENT);
+        let beside =
+            Bounds { max_value: bounds.max_value.checked_sub(its_share).unwrap_or_default(), ..bounds };
+        let misshapen = || {
+            cut(giants(pool, bounds).take_while(is_due), bounds)
+                .or_else(|| cut(small_coins(pool, bounds).take_while(is_due), beside))
+        };
+        let largest = |bounds| cut(pool.largest_first().take_while(is_due), bounds);
         // A reserve that will run out saves the largest coins first.
         let all = Tally { count: pool.count(), amount: pool.value() };
         let is_funded = self.params.cost_to_sweep(all, bounds.fee_rate) <= bounds.budget;
-        let first =
-            || cut(giants.take_while(is_due), bounds).or_else(|| cut(others.take_while(is_due), bounds));
-        let largest = |bounds| cut(pool.largest_first().take_while(is_due), bounds);
-        is_funded.then(first).flatten().or_else(|| within_or_beyond(bounds, is_alone, largest))
+        is_funded.then(misshapen).flatten().or_else(|| within_or_beyond(bounds, is_alone, largest))
     }
 
-    /// The active key's largest coins that are out of shape. Small ones are merged only if splits cannot be enough.
+    /// The active key's coins that are out of shape. Small ones are merged only if splits cannot be enough.
     fn choose_shape(&self, pool: &Pool, bounds: Bounds) -> Option<Cut> {
-        let giants =
-            pool.largest_to(bounds.max_value).take_while(|coin| coin.amount > bounds.piece * GIANT_PIECES);
-        cut(giants, self.beside_a_handover(bounds)).filter(|it| it.outputs.len() > it.inputs.len()).or_else(
-            || {
-                let (_, small, half) = self.misshapen(pool);
-                let coins = pool.largest_to(bounds.piece / 2 - Amount::ONE_SAT);
-                cut(coins, bounds).filter(|it| it.is_merge() && small > half)
-            },
-        )
+        let split = cut(giants(pool, bounds), self.beside_a_handover(bounds));
+        split.filter(|it| it.outputs.len() > it.inputs.len()).or_else(|| {
+            let (_, small, half) = self.misshapen(pool);
+            cut(small_coins(pool, bounds), bounds).filter(|it| it.is_merge() && small > half)
+        })
     }
 
     fn may_borrow_all(&self) -> bool {
@@ -230,6 +225,16 @@ impl State {
             self.planner.request_review();
         }
     }
+}
+
+/// Largest first, without those that are too large to borrow.
+fn giants(pool: &Pool, bounds: Bounds) -> impl Iterator<Item = Coin> {
+    pool.largest_to(bounds.max_value).take_while(move |coin| coin.amount > bounds.piece * GIANT_PIECES)
+}
+
+/// Largest first.
+fn small_coins(pool: &Pool, bounds: Bounds) -> impl Iterator<Item = Coin> {
+    pool.largest_to(bounds.piece / 2 - Amount::ONE_SAT)
 }
 
 /// What `choose` finds within the bounds. If nothing could move otherwise, and `may_exceed`, it takes the fewest coins

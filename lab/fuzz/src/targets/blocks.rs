@@ -41,7 +41,10 @@ pub fn run(input: &[u8]) {
         return;
     }
     world.events.clear();
-    block.txdata.into_iter().for_each(|transaction| world.broadcast(transaction, u64::MAX, None));
+    block
+        .txdata
+        .into_iter()
+        .for_each(|transaction| world.broadcast(transaction, federation::FeeRate::per_kvb(u64::MAX), None));
     world.settle();
     let is_class = |event: &Event| {
         matches!(

@@ -37,7 +37,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let release = Action::Release(vec![(Default::default(), world.account())]);
     let custodian = CustodianKey(threshold::Secret::generate(&mut rng()));
     let disburse = Action::Disburse { account: world.account(), amount: sats(1) };
-    for action in [world.rotation(1..3), Action::Abort, Action::Resume { height: Height(3) }, release, disburse] {
+    for action in
+        [world.rotation(1..3), Action::Abort, Action::Resume { height: Height(3) }, release, disburse]
+    {
         let proposal = Proposal::of(&world.state, world.motion(action));
         seeds.push(tagged(3, toml::to_string(&proposal).unwrap()));
         seeds.push(tagged(4, toml::to_string(&proposal.approve(&custodian)).unwrap()));

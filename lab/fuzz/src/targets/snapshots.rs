@@ -29,7 +29,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
         slot
     };
     let batches = ANCHORS.map(|anchor| Batch::encode(&[record()], Some(anchor)));
-    seeds.extend([tagged(2, ANCHORS.map(slot).concat()), tagged(3, batches.concat()), tagged(4, &batches[0][32..])]);
+    seeds.extend([
+        tagged(2, ANCHORS.map(slot).concat()),
+        tagged(3, batches.concat()),
+        tagged(4, &batches[0][32..]),
+    ]);
     seeds
 }
 
@@ -56,7 +60,9 @@ pub fn run(input: &[u8]) {
             }
         }
         // With a checksum that fits, to reach the decoder behind it.
-        [4, bytes @ ..] => Batch::all(&[&Sha256::digest(bytes)[..], bytes].concat()).for_each(|it| drop(it.records())),
+        [4, bytes @ ..] => {
+            Batch::all(&[&Sha256::digest(bytes)[..], bytes].concat()).for_each(|it| drop(it.records()))
+        }
         _ => {}
     }
 }

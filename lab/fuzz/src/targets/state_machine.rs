@@ -155,7 +155,9 @@ fn play(world: &mut World, step: Step) -> Option<()> {
             let txid = pick(world.state.vault().flights().map(|flight| flight.planned.txid), index)?;
             world.vote(Action::Pass { txid });
         }
-        Step::Disburse { amount } => world.vote(Action::Disburse { account: world.account(), amount: sats(amount.sats()) }),
+        Step::Disburse { amount } => {
+            world.vote(Action::Disburse { account: world.account(), amount: sats(amount.sats()) })
+        }
         Step::Lie { basis, changes } => lie(world, basis, &changes)?,
     }
     None
