@@ -35,6 +35,8 @@ Plans carry no position. The signer notes the next plan number of each state tha
 Everything about money stays at the last confirmed block. But presence is a fact about the newest blocks, so from confirmed ones alone `key_frozen` could never be raised, and nobody would be named.
 So `members`, `alarms` and the metrics go on from the unconfirmed state. `status` does not, since it has the next sequence number.
 
+The alarm first rose whenever a block had waited 3 s. A test that pauses all replicas then blamed the members, since the last block before the pause never got its answers. Now the log must have gone on growing.
+
 The 503 keeps the code `catching_up`, with another `detail`, because released clients act on that code.
 
 A first version answered no request until the gateway had caught up, in case its index held unconfirmed blocks. That broke a test of what a restarted gateway repeats while the log is down.
@@ -51,6 +53,7 @@ Only the last blocks before a change of rules can be unconfirmed there, so only 
 The judge fails a run if both branches are confirmed or signed for, or a request is paid on both. Three planted bugs show that it can: no poll for the old key, a lower threshold standing for a higher, and a relief at the activation.
 
 `cluster/confirmation` has real processes, with clients that believe only gateways. The usual recorder reads the replicas, and would follow a losing branch.
+Its rollback of all replicas hung in two of five runs on a busy host. The gateways had one block that no signer had, and showed the replicas its certificate, so they waited for a block that nobody could give them. Gateways now show only confirmed certificates.
 Its test of a slow log first paused two of four replicas, and failed: a read also wants the heads of n − f replicas. That is more than a slow log, so the test now holds the links between the replicas.
 
 ### Fault tests that changed

@@ -22,8 +22,9 @@ type Views = watch::Sender<Arc<View>>;
 /// What keeps this gateway from the present, if anything.
 #[derive(Default)]
 pub(crate) struct Present {
-    /// The last confirmed block, and since when a later one has waited, if one does.
-    waiting: Mutex<Option<(Position, Instant)>>,
+    /// Since when blocks have waited for the members in vain, if the log has gone on growing for longer than a call waits.
+    /// The last blocks before an outage of the replicas wait too, and say nothing against the members.
+    unconfirmed_since: Mutex<Option<Instant>>,
     /// Whether the log stands still, and the last poll has failed too.
     is_cut_off: Mutex<bool>,
 }
@@ -36,9 +37,9 @@ impl Present {
         !is_hopeless && poll(progress, views).await
     }
 
-    /// For how long the members have confirmed nothing although blocks wait, if that is longer than any call waits.
+    /// For how long the members have confirmed nothing although the log has grown.
     pub fn unconfirmed_for(&self) -> Option<Duration> {
-        self.waiting.lock().map(|(_, since)| since.elapsed()).filter(|waited| *waited >= PATIENCE)
+        self.unconfirmed_since.lock().map(|since| since.elapsed())
     }
 
     pub async fn run(&self, progress: &Progress, views: &Views) -> Infallible {
@@ -49,11 +50,16 @@ impl Present {
     }
 
     async fn watch_confirmations(&self, progress: &Progress) -> Infallible {
+        let (mut before, mut since) = ((Position(0), Position(0)), Instant::now());
         loop {
-            let confirmed = progress.confirmed();
-            let same = self.waiting.lock().filter(|(position, _)| *position == confirmed);
-            let waits = progress.newest().position() > confirmed;
-            *self.waiting.lock() = waits.then(|| same.unwrap_or((confirmed, Instant::now())));
+            let (confirmed, newest) = (progress.confirmed(), progress.newest().position());
+            if confirmed != before.0 || before.1 <= confirmed {
+                since = Instant::now();
+                *self.unconfirmed_since.lock() = None;
+            } else if newest != before.1 && since.elapsed() >= PATIENCE {
+                *self.unconfirmed_since.lock() = Some(since);
+            }
+            before = (confirmed, newest);
             sleep(LOOK_EVERY).await;
         }
     }
