@@ -100,11 +100,22 @@ def waited(uptime, start, position):
     return uptime[position] + 25 * sum(uptime[at] == uptime[at - 1] for at in range(start, position + 1))
 
 
+def cannot_pay(facts, epoch, position, uptime):
+    """Whether this is an old key, and fewer than t of its members have reported lately."""
+    if facts.epoch_at(position)["epoch"] == epoch:
+        return False
+    committee = facts.committee(facts.ceremony_of(epoch))
+    reports = (each for each in facts.entries["report"] if each.position <= position)
+    present = {each.author for each in reports if uptime[position] - uptime[each.position] <= facts.params.presence_ms}
+    return sum(card["identity"] in present for card in committee["members"]) < committee["threshold"]
+
+
 def check_batches(facts):
     uptime, interval = uptimes(facts), facts.params.batch_interval_ms
     gap_at, unsigned = longest_gap(facts, uptime), unsigned_turns(facts)
     batches = groupby(zip(facts.payments, facts.accepted), lambda pair: pair[0].txid)
     firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]
+    signers = {plan["txid"]: plan["signer"] for plan in facts.plans}
     in_parts = {payment.txid for payment in facts.payments if len(payment.parts) > 1}
     last_close, last_position = -NEVER, None
     for (txid, first), (_, following) in pairwise([*firsts, (None, {})]):
@@ -115,6 +126,7 @@ def check_batches(facts):
         # A request that needs another key's coins, or more room, starts the next batch at once.
         may_be_cut = following.get("position") == close or txid in in_parts
         is_forced = any(volume.base == close for volume in facts.volumes)  # So does a volume's end.
+        is_forced = is_forced or cannot_pay(facts, signers[txid], close, uptime)
         may_be_cut = may_be_cut or is_forced
         is_late = close > start and waited(uptime, start, close - 1) >= max(due, last_close + gap_at(close - 1))
         is_late = is_late and len(unsigned[close - 1]) < 2
