@@ -14,6 +14,7 @@ use crate::founders::Founders;
 use crate::machine::eventually;
 use crate::payer::{Accepted, Payer, check_the_ledger};
 use crate::replacement::bring_in_erin;
+use crate::sponsors::start_one_and_need_it;
 use crate::upgrade::NEXT_RELEASE;
 
 const BOB: usize = 1;
@@ -76,6 +77,9 @@ async fn all_that_the_last_release_has_stored_opens_whole() {
     }
     assert!(founders.assert_pays().await.contains("The members vouch for that."));
     release(&mut founders, &payer, held).await;
+    // Bob now has a bookmark from after the upgrade.
+    let port = service::free_ports(1).unwrap();
+    start_one_and_need_it(&mut founders, &port).await;
     audit(&founders).await;
 }
 

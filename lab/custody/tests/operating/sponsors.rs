@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use bitcoin::{Address, Amount, TxOut};
+use service::Ports;
 
 use crate::documents;
 use crate::founders::{Founders, RECIPIENT};
@@ -10,9 +11,8 @@ use crate::machine::eventually;
 
 const STATEMENT: &str = "sponsor statement --config sponsor.toml";
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_sponsor_from_the_guide_raises_a_payout_and_accounts_for_it_after_losing_its_disk() {
-    let (mut founders, port) = (Founders::found().await, service::free_ports(1).unwrap());
+/// Bob starts and funds a sponsor, and fees then rise above a payout until it has settled. Gives that payout's txid.
+pub async fn start_one_and_need_it(founders: &mut Founders, port: &Ports) -> String {
     let bob = &mut founders.operators[1].hot;
     let (write, check) = documents::step("configure-sponsor").trim_end().rsplit_once('\n').unwrap();
     bob.run(write).await;
@@ -27,18 +27,24 @@ async fn a_sponsor_from_the_guide_raises_a_payout_and_accounts_for_it_after_losi
 
     let (sim, ledger) = (&founders.sim, founders.sim.client());
     sim.mining(0).await.unwrap();
+    let earlier = sim.all_submissions(0).await.unwrap().len() as u64;
     let rise = async {
         let is_payout =
             |it: &ledger::sim::Submission| it.transaction().unwrap().output[0].value.to_sat() == 150_000;
-        let record = async || sim.all_submissions(0).await.unwrap().into_iter().find(is_payout);
+        let record = async || sim.all_submissions(earlier).await.unwrap().into_iter().find(is_payout);
         let payout = eventually("the payout", record).await.txid;
         assert!(ledger.get_mempool_entry(payout).await.unwrap().is_some());
         sim.fee_market(40.0, 1.0).await.unwrap();
         sim.mining(200).await.unwrap();
         payout.to_string()
     };
-    let (_, payout) = tokio::join!(founders.assert_pays(), rise);
+    tokio::join!(founders.assert_pays(), rise).1
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sponsor_from_the_guide_raises_a_payout_and_accounts_for_it_after_losing_its_disk() {
+    let (mut founders, port) = (Founders::found().await, service::free_ports(1).unwrap());
+    let payout = start_one_and_need_it(&mut founders, &port).await;
     let bob = &mut founders.operators[1].hot;
     bob.kill("sponsor").await;
     bob.run("rm -r state/*").await;
