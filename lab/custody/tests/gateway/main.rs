@@ -14,5 +14,6 @@ mod proofs;
 mod reads;
 mod reorganisation;
 mod reserves;
+mod rot;
 mod transfers;
 mod truthful;
