@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{Amount, OutPoint, Txid};
 use federation::governance::Action;
 use federation::{Digest, Height, Key, Rules};
 use follower::Federation;
@@ -23,6 +23,7 @@ use crate::runtime::block_on;
 Examples:
   custody motion new rotate --remove dave --add erin.card --out rotate.motion
   custody motion new amend --remove-replica dave --add-replica erin.replica --out amend.motion
+  custody motion new disburse --account ll1… --amount 50000000 --out repay.motion
   custody motion show rotate.motion
   custody motion check rotate.motion
   custody motion approve rotate.motion --out alice.approval      (on the cold machine)
@@ -149,6 +150,15 @@ enum NewAction {
         #[arg(long, value_parser = crate::options::payee)]
         account: Option<Key>,
     },
+    /// Pay an account from the reserve, as to repay a sponsor. The money leaves as an ordinary withdrawal.
+    Disburse {
+        /// The account to credit, as `ll1…`.
+        #[arg(long, value_parser = crate::options::payee)]
+        account: Key,
+        /// The amount, in satoshis.
+        #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(1..=Amount::MAX_MONEY.to_sat()))]
+        amount: u64,
+    },
     /// Let later payouts pass one that cannot be signed or mined.
     Pass { txid: Txid },
     /// Stop waiting for a deposit that a deep reorganisation took away for good.
@@ -214,6 +224,9 @@ impl NewAction {
             Self::Release { deposits, account, .. } => {
                 motion::release(state, deposits.into_iter().map(|(deposit, own)| (deposit, own.or(account))))?
             }
+            Self::Disburse { account, amount } => {
+                Action::Disburse { account, amount: Amount::from_sat(amount) }
+            }
             Self::Pass { txid } => Action::Pass { txid },
             Self::Abandon { txid } => motion::abandon(state, txid)?,
         })
@@ -238,14 +251,14 @@ pub fn run(Args { command, genesis, config, format }: Args) -> Result<()> {
 
 async fn run_online(command: Command, federation: Federation, format: Format) -> Result<()> {
     let ours = federation.genesis.id;
-    let save = |log: &Log, proposal: Proposal, out: &Path| {
+    let save = async |log: &Log, proposal: Proposal, out: &Path| {
         proposal.write(out)?;
-        format.print(&Review::of(log.state(), &proposal.motion))
+        format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
     };
     match command {
         Command::New { action, out, valid_for } => {
             let log = Log::open_at_present(federation).await?;
-            save(&log, Proposal::new(log.state(), action.resolve(&log).await?, valid_for)?, &out)
+            save(&log, Proposal::new(log.state(), action.resolve(&log).await?, valid_for)?, &out).await
         }
         Command::Fetch { id, out } => {
             let log = Log::open_at_present(federation).await?;
@@ -255,12 +268,12 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             );
             let (_, open) =
                 log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
-            save(&log, Proposal::of(log.state(), open.motion.clone()), &out)
+            save(&log, Proposal::of(log.state(), open.motion.clone()), &out).await
         }
         Command::Show { motion } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
-            format.print(&Review::of(log.state(), &proposal.motion))
+            format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
         }
         Command::Check { motion, ledger } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
@@ -276,12 +289,17 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
                 checks.require("block", motion::check_fork(log.state(), *height, ledger).await);
             }
             format.print(&checks)?;
+            if !log.is_confirmed().await {
+                eprintln!("{}", operator::log::UNCONFIRMED);
+            }
             checks.verdict()
         }
         Command::Submit { approvals } => {
             let votes =
                 approvals.iter().map(|path| Approval::read(path, &ours)).collect::<Result<Vec<_>>>()?;
-            format.print(&motion::submit(&mut Log::open_at_present(federation).await?, &votes).await?)
+            let mut log = Log::open_at_present(federation).await?;
+            let submitted = motion::submit(&mut log, &votes).await?;
+            format.print(&log.mark(submitted).await)
         }
         Command::Approve { .. } => unreachable!("it runs offline"),
     }

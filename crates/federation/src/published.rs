@@ -35,16 +35,15 @@ impl State {
         });
     }
 
+    /// Takes signatures unchecked, for models whose signers are ideal. No node may use this, and `clippy.toml` sees to that.
+    #[cfg(feature = "unsigned-entries")]
+    pub fn presume_published(&mut self, number: PlanNumber, signatures: Vec<Signature>) {
+        self.vault.update(number, |flight| flight.published.signatures = Some(Arc::new(signatures)));
+    }
+
     /// Whether the log lacks this flight's signatures and needs them: it is a payout, or is stuck.
     pub fn wants_signatures(&self, flight: &Flight) -> bool {
         flight.signatures().is_none() && (flight.planned.is_payout() || self.is_stuck(flight))
-    }
-
-    /// The flights whose signatures something waits for: unpassed payouts, oldest first, and then whatever else is stuck.
-    pub fn unpublished(&self) -> impl Iterator<Item = &Flight> {
-        let others =
-            self.stuck().map(|(flight, _)| flight).filter(|it| it.orphaned || !it.holds_back_payouts());
-        self.vault.unsigned_payouts().chain(others.filter(|flight| flight.signatures().is_none()))
     }
 
     /// Whether the log wants the signatures of the flight with this number, and would look at this author's.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use federation::{Key, Position, RequestId, State, sheets::Mark};
+use federation::{Key, Position, RULES, RequestId, State, sheets::Mark};
 
 use crate::{
     api::{List, Page, Problem},
@@ -20,6 +20,13 @@ pub(crate) struct View {
 }
 
 impl View {
+    /// False only just after a change of the rules. The release before indexes its last blocks unconfirmed, and any block
+    /// that follows them confirms them.
+    pub fn is_confirmed(&self) -> bool {
+        let first = self.state.volumes().find(|volume| volume.rules == RULES);
+        first.is_some_and(|volume| self.index.position() > volume.base)
+    }
+
     /// Does work that may wait for the disk, or take long, away from the threads that pass requests on.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,
