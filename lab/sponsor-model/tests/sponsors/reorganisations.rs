@@ -118,7 +118,7 @@ fn undone_generations_are_raised_one_a_block_from_the_oldest() {
         town.world.rotate(4..8);
         town.relay();
         town.advance(20);
-        (0..27).for_each(|_| _ = town.withdraw(5 * BTC));
+        (0..27).for_each(|_| _ = town.try_to_withdraw(5 * BTC));
         town.relay();
         town.advance(5);
         town.reorganise(fork, 50);
