@@ -8,6 +8,7 @@ use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 
 use crate::{
     site::{Site, eventually, patiently, unconfirmed, until},
+    upgrades::save,
     wiped::source,
 };
 
@@ -134,10 +135,7 @@ async fn an_anchor_from_before_an_upgrade_is_checked_by_the_new_release() {
 
     // The bookmark's volume 0 ends at position 2, and not with the log's block.
     (0..2).for_each(|_| _ = state.apply(&block.hash, Timestamp(block.timestamp_ms), []));
-    let state = state.amended(&Amendment { rules: RULES, ..state.amendment() }).into();
-    let (bookmark, bytes) = Snapshot { state, hash: [0; 32] }.encode();
-    fs::create_dir(site.path("bookmarks")).unwrap();
-    fs::write(site.path(&format!("bookmarks/{bookmark}")), bytes).unwrap();
+    save(&site.path("bookmarks"), &state.amended(&Amendment { rules: RULES, ..state.amendment() }), RULES);
     let error = patiently(Follower::start(&site.federation, options)).await.err().unwrap();
     assert!(matches!(&error, Error::Fork(fork) if fork.height == 2), "{error}");
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Saves a state as the release with these rules would. Its first byte is their version.
-fn save(folder: &Path, state: &State, rules: Rules) {
+pub fn save(folder: &Path, state: &State, rules: Rules) {
     let (checkpoint, mut bytes) = Snapshot { state: state.clone().into(), hash: [0; 32] }.encode();
     bytes[0] = rules.0.try_into().unwrap();
     let checkpoint = Checkpoint { digest: federation::Digest(Sha256::digest(&bytes).into()), ..checkpoint };
@@ -42,6 +42,18 @@ async fn a_node_that_was_down_through_an_upgrade_finds_its_bookmark_under_either
     assert_eq!(as_the_new.unwrap().state().position(), Position(2));
     let as_the_old = start_after_an_upgrade(RULES).await;
     assert!(matches!(as_the_old, Err(Error::Rules(other)) if other.0 == RULES.next()));
+}
+
+/// Its peers may rejoin by other rules than it would.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_is_started_before_its_rules_are_in_force_starts_no_consensus() {
+    let site = Site::new();
+    let charter = Charter { rules: Rules(RULES.0 - 1), ..site.federation.genesis.charter.clone() };
+    fs::write(site.path("genesis.toml"), charter.to_toml()).unwrap();
+    let running = site.start_replica();
+    eventually(|| running.is_finished()).await;
+    assert!(site.path("b1/snapshots").exists(), "it has failed before it looked at the rules");
+    assert!(!site.path("b1/bulletin").exists(), "it has opened the old volume");
 }
 
 #[tokio::test]
