@@ -59,6 +59,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. |
 | 47 | [Hooks, turns and parts](47-hooks-and-payouts.md) | Every transaction has an output from which anyone can raise its fee, so the reserve insures nothing. Payouts are signed in turn, and large withdrawals are paid in parts. |
 | 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. |
+| 48 | [Reshaping](48-reshaping.md) | Sweeps, splits and merges are one operation, which waits for cheap fees unless its coins are valuable, and leaves the pieces free for payouts. |
 | 50 | [Sponsors](50-sponsors.md) | A sponsor finds its wallet and even its waiting children again from its key and the ledger, and splits its coins both ahead and on demand. |
 | 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. |
 | 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. |
