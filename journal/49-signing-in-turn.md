@@ -94,4 +94,5 @@ All are in `crates/signer/tests/duties`, unless they say otherwise. The world th
 | `an_unsigned_child_gets_no_child…`, `a_first_child_that_is_not_signed…` | `a_payout_is_rescued_while_the_members_cannot_sign` | Members sign no children. |
 | `nodes_without_getrawtransaction…` | `one_member_whose_node_takes_submissions_is_enough` | That method is not used. |
 | the other tests of children in `rescues.rs` and `outages.rs` | the same faults and limits, with the sponsor's children | Three rises get three children, and not two. |
+| the judge of seasoning, in `harness/src/hostile` | counts from where a move was mined again | Hostile seed 69 had one mined a block earlier after a rewind, and rightly spent six blocks after that. It now also waits longer for one that is mined later. |
 | the simulator's `known_bug_48` | `no_seed_needs_fees_lowered_for_an_orphan`, with the same seeds | It passes. |

@@ -153,6 +153,11 @@ fn seasoning(history: &History, ledger: &Ledger) -> Vec<String> {
                 deposited.insert(transaction.txid, *height);
                 continue;
             }
+            // A move that is mined again after a rewind seasons from its new block, be that later or earlier.
+            Event::Resettled { txid, height } => {
+                deposited.entry(*txid).and_modify(|at| *at = *height);
+                continue;
+            }
             Event::Planned { transaction } => transaction.inputs.iter().map(|coin| coin.outpoint).collect(),
             Event::DepositReleased { deposit, .. } => vec![deposit.outpoint],
             _ => continue,
