@@ -54,6 +54,7 @@ fn replay(index: &mut Index) {
             request: request(number),
             sequence: Sequence(number),
             fee: Amount::ZERO,
+            parts: 1,
         };
         let planned = Event::Planned { transaction: payout(sequences.clone()) };
         add(index, position, &sequences.map(accept).chain([planned]).collect::<Vec<_>>());
