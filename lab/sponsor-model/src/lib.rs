@@ -142,6 +142,7 @@ impl Node for Model<'_> {
     /// A parent comes from the log, where ideal signers may have put any signatures.
     fn submit(&mut self, transactions: &[Transaction]) -> Result<Result<(), String>, Error> {
         let (last, parents) = transactions.split_last().expect("there is something to submit");
+        #[expect(clippy::disallowed_methods, reason = "the signers may be ideal")]
         let parents = parents.iter().cloned().map(Tx::presumed_signed);
         let package: Vec<_> = parents.chain([Tx::new(last.clone())]).collect();
         Ok(match self.ledger.submit_package(self.user, &package, Guards::default(), self.now_us) {

@@ -379,6 +379,7 @@ fn events_come_back_as_they_were_although_a_withdrawal_is_kept_once() {
         request: request(number),
         sequence: Sequence(number),
         fee: Amount::ONE_SAT,
+        parts: 1,
     };
     let (reason, price) = (withdrawals::Refusal::FeeTooLow, Some(Amount::ONE_BTC));
     let mut events: Vec<_> = (2..6).map(accept).collect();
