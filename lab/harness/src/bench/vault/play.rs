@@ -36,7 +36,12 @@ const PATIENCE_BLOCKS: u64 = 1_500;
 impl Scenario {
     /// Plays it. `settings` override the parameters that `genesis assemble` would choose for its ledger.
     pub fn play(&self, settings: &[(String, String)], seed: u64) -> Result<Figures> {
-        let ledger = [("block_interval_ms", self.block_interval_ms), ("block_vbytes", self.block_vbytes)];
+        // This ledger stamps no block ahead, so a grace window needs no margin.
+        let ledger = [
+            ("block_interval_ms", self.block_interval_ms),
+            ("block_vbytes", self.block_vbytes),
+            ("grace_margin_s", 0),
+        ];
         let ledger = ledger.map(|(name, value)| (name.to_owned(), value.to_string()));
         let network =
             if self.block_interval_ms < TEN_MINUTES_MS { Network::Regtest } else { Network::Bitcoin };
