@@ -139,7 +139,8 @@ impl Node for Model<'_> {
         Ok(txids.iter().map(|txid| self.entry(*txid)).collect())
     }
 
-    /// A parent comes from the log, where ideal signers may have put any signatures.
+    /// A parent comes from the log, so only the child's signatures are verified.
+    #[allow(clippy::disallowed_methods, reason = "the state machine has verified what the log holds")]
     fn submit(&mut self, transactions: &[Transaction]) -> Result<Result<(), String>, Error> {
         let (last, parents) = transactions.split_last().expect("there is something to submit");
         let parents = parents.iter().cloned().map(Tx::presumed_signed);

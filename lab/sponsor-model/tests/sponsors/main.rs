@@ -1,6 +1,7 @@
 //! Sponsors with the real state machine, ideal members, and the ledger's model.
 
 #![allow(clippy::unwrap_used, missing_docs)]
+#![allow(clippy::disallowed_methods, reason = "members are ideal, and the thief has the key")]
 
 #[allow(dead_code)]
 #[path = "../../../../crates/federation/tests/federation/history.rs"]

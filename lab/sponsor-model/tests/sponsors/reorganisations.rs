@@ -165,7 +165,7 @@ fn random_histories_with_handovers_are_paid_again_after_the_deepest_rewind() {
             match rng.gen_range(0..20) {
                 0 if town.world.state.epochs().count() <= 2 => town.world.rotate(4..8),
                 1 => town.market(rng.gen_range(1..=40)),
-                2..5 => payouts.extend(town.try_to_withdraw(1_000 + (BTC / 4 >> rng.gen_range(0..16)))),
+                2..5 => payouts.extend(town.try_to_withdraw(1_000 + ((BTC / 4) >> rng.gen_range(0..16)))),
                 _ => town.advance(1),
             }
             town.relay();
