@@ -51,6 +51,7 @@ Only the last blocks before a change of rules can be unconfirmed there, so only 
 
 `simulate --handover-forks` forks at each block from the vote to past the relief: between disjoint committees, from 11 of 16 to 14 of 20, and with one of seven replaced. Liars vouch for both branches.
 The judge fails a run if both branches are confirmed or signed for, or a request is paid on both. Three planted bugs show that it can: no poll for the old key, a lower threshold standing for a higher, and a relief at the activation.
+The third went unnoticed at first: without the liars' own signers, the new committee's branch could not finish its ceremony.
 
 `cluster/confirmation` has real processes, with clients that believe only gateways. The usual recorder reads the replicas, and would follow a losing branch.
 Its rollback of all replicas hung in two of five runs on a busy host. The gateways had one block that no signer had, and showed the replicas its certificate, so they waited for a block that nobody could give them. Gateways now show only confirmed certificates.

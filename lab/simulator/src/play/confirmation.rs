@@ -84,6 +84,10 @@ impl World {
         let liars = new.members.iter().filter(|member| corrupt.contains(member)).count();
         let honest = new.members.iter().rev().filter(|member| !corrupt.contains(member));
         honest.take(new.threshold - liars).for_each(|member| self.signers.hosts[*member].branch = 1);
+        // The liars' signers go where they are needed: to make the new key there, or else to sign with the old one.
+        for liar in new.members.iter().filter(|member| corrupt.contains(member) && state.epoch_count() == 1) {
+            self.signers.hosts[*liar].branch = 1;
+        }
         self.after(ms(8_000), Due::Strike(Fault::Fork));
     }
 
