@@ -38,6 +38,23 @@ The last blocks before a change of rules are the exception: the release that cou
 
 **Voters abstain.** The engine's contract takes `false` for a verdict that never changes, and we gave it for clock skew and budget. A voter now waits. A leader whose clock is far off costs a view's timeout, where it cost a round trip.
 
+## What it costs
+
+`custody bench handover --steady 12 --coins 2000 --depositors 10000`, with 64 signers on a quiet host of 32 vCPUs without IFMA. `1b9b7805` is the code just before this change, and `0c529c4e` has it, without the new fees.
+They ran in turn, three times each. Times are in ms, and each cell has all three runs.
+
+| | One host, before | After | `--network regions`, before | After |
+|---|---|---|---|---|
+| Acknowledgement, median | 26, 26, 26 | 32, 32, 33 | 228, 229, 230 | 357, 318, 324 |
+| Its p99 | 46, 41, 46 | 52, 51, 49 | 295, 294, 298 | 408, 384, 387 |
+| Read, median | 1.9, 1.9, 1.8 | 4.6, 6.0, 4.8 | 137, 140, 137 | 268, 222, 218 |
+| Its p99 | 5.7, 2.6, 5.0 | 35, 30, 35 | 186, 181, 187 | 323, 268, 266 |
+| Wait for the payout, median | 67, 66, 67 | 66, 66, 67 | 324, 326, 327 | 328, 325, 331 |
+| Its p99 | 114, 109, 114 | 114, 110, 111 | 390, 391, 395 | 392, 391, 397 |
+
+So an acknowledgement costs 6 ms more on one host and 90 to 130 ms across regions, and a read 3 ms and 80 to 130 ms. A payout waits no longer. A read's p99 on one host is the 25 ms between a relay's polls.
+At these 50 requests a second, processor time rose by 30 to 35% for a signer, by a quarter for a replica, and doubled for a gateway. It is spent for each block, and not for each request.
+
 ## What failed
 
 The replays of bug 1 passed their checks of safety at once, and then all four hung where the log should resume. There were two causes.
