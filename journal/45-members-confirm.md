@@ -67,7 +67,7 @@ By reading: a gateway that was far from the heads never left a relay that had to
 | `a_restarted_gateway_keeps_the_replicas_from_replacing_…`, `a_gateway_that_returns_too_late_halts_…` | `a_confirmed_entry_outlives_…` | Gateways keep no certificate. A new gateway on the forked log is shown nothing of it. |
 | `a_file_from_another_federation_counts_as_damaged`, the unit tests of torn writes to `anchor` and `certificates` | `records_that_the_replicas_have_not_certified_are_not_applied`, `a_torn_write_costs_its_own_blocks_…`, `the_last_releases_newest_whole_slot_is_inherited` | Those files are no longer written. |
 | `former_replicas_plant_no_certificate_…` | `former_replicas_plant_no_record_…` | The same, for a signer's records. |
-| `another_branch_is_never_signed_for_…`, `no_fork_around_a_change_of_volume_…` | the same | They expect an alarm where a running signer exited. The second's blocks were stamped in 2027, which a signer may now wait for, so they are stamped in 2023. |
+| `another_branch_is_never_signed_for_…`, `no_fork_around_a_change_of_volume_…` | the same | They expect an alarm where a running signer exited. The second's blocks were stamped in 2027, which a signer may now wait for, so they are stamped in 2023. Its blocks also carry the payouts' signatures, without which no third is planned. |
 | `work_whose_anchor_cannot_be_written_…` | the same | It seals the records' file. |
 | the other tests of `follower` | the same | They run no signer, so they ask for unconfirmed blocks, which is what they had. |
 | `former_replicas_that_claim_to_be_live_…`, `writers_believe_neither_…`, `a_part_of_a_finished_volume_is_not_served` | stricter | They demand a fork, that a lie was told, and that the replica is alive. |

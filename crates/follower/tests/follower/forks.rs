@@ -6,6 +6,7 @@ use std::{collections::HashMap, fs, ops::RangeInclusive, sync::Arc};
 use bitcoin::{Amount, BlockHash, OutPoint, ScriptBuf, Txid, WPubkeyHash, hashes::Hash};
 use federation::{
     Entry, Event, Height, KeyId, Params, Position, Request, RequestId, State, Statement, Timestamp,
+    ceremony::Ceremony,
     governance::{Action, Motion},
     settlement::{Chunk, Memo, Output, Report, Summary},
 };
@@ -27,6 +28,8 @@ struct Branch {
     volumes: Vec<Forgery>,
     /// By position.
     snapshots: Vec<Snapshot>,
+    /// The founding ceremony, in its last phase.
+    ceremony: Option<Arc<Ceremony>>,
 }
 
 impl Branch {
@@ -34,10 +37,11 @@ impl Branch {
     fn founded(site: &Site) -> Self {
         let start = Snapshot { state: Arc::new(site.federation.opening_state().unwrap()), hash: [0; 32] };
         let volumes = vec![Forgery::new(site.federation.genesis.id.0, &site.key.0)];
-        let mut branch = Self { volumes, snapshots: vec![start] };
+        let mut branch = Self { volumes, snapshots: vec![start], ceremony: None };
         branch.push(site, &[]);
         while let Some(ceremony) = branch.state().running_ceremony().cloned() {
             branch.say(site, site.founder.statements(&ceremony));
+            branch.ceremony = Some(Arc::new(Ceremony::clone(&ceremony)));
         }
         let coin = |vout| Output {
             outpoint: OutPoint::new(Txid::all_zeros(), vout),
@@ -98,7 +102,13 @@ impl Branch {
     fn paying(&self, site: &Site, blocks: RangeInclusive<u64>, amount: u64, seam: u64) -> Self {
         let mut branch = self.clone();
         for block in blocks {
-            let (state, mut entries) = (branch.state(), vec![branch.request(site, amount)]);
+            // Only two payouts may lack signatures at a time.
+            let state = branch.state();
+            let unsigned = state.vault().flights().filter(|flight| state.wants_signatures(flight));
+            let signed =
+                unsigned.map(|flight| site.founder.sign(self.ceremony.as_ref().unwrap(), &flight.planned));
+            let mut entries: Vec<_> = signed.map(|it| it.seal(state, &site.founder.identity)).collect();
+            entries.push(branch.request(site, amount));
             if block == seam {
                 let (ceremony, expires) = (state.newest_ceremony().id, Timestamp(1_700_000_900_000));
                 let motion = Motion { ceremony, expires, action: Action::Amend(state.amendment().into()) };

@@ -6,6 +6,7 @@ use federation::{
     Card, Committee, FeeRate, Height, MemberIndex, Statement,
     ceremony::{Ceremony, Findings, Phase},
     settlement::Observation,
+    transaction::Planned,
 };
 use rand::thread_rng;
 use threshold::{
@@ -31,6 +32,19 @@ impl Member {
             committee: Committee::new(vec![card], None, None),
             encryption,
         }
+    }
+
+    /// Signs for a transaction alone, with the key that this ceremony was proving.
+    pub fn sign(&self, proving: &Ceremony, planned: &Planned) -> Statement {
+        let Phase::Proving { key, .. } = &proving.phase else { panic!("it has no key") };
+        let (seat, messages) = (MemberIndex(0), planned.sighashes(0..planned.inputs.len()));
+        let share = Share::derive(&proving.context, &proving.counted(), seat, &self.encryption).unwrap();
+        let (secret, public) = signing::nonces(messages.len(), &mut thread_rng());
+        let mut session =
+            Session::start(key, messages.clone(), [(seat, public)].into_iter().collect()).unwrap();
+        let answer = signing::sign(&share, key, session.request(), &messages, secret).unwrap();
+        session.receive(seat, answer).unwrap();
+        Statement::Signed { number: planned.number, signatures: session.finish().unwrap() }
     }
 
     /// What ends the ceremony's current phase.
