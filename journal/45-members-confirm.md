@@ -38,6 +38,23 @@ The last blocks before a change of rules are the exception: the release that cou
 
 **Voters abstain.** The engine's contract takes `false` for a verdict that never changes, and we gave it for clock skew and budget. A voter now waits. A leader whose clock is far off costs a view's timeout, where it cost a round trip.
 
+## What it costs
+
+`custody bench handover --steady 12 --coins 2000 --depositors 10000`, with 64 signers on a quiet host of 32 vCPUs without IFMA. `1b9b7805` is the code just before this change, and `0c529c4e` has it, without the new fees.
+They ran in turn, three times each. Times are in ms, and each cell has all three runs.
+
+| | One host, before | After | `--network regions`, before | After |
+|---|---|---|---|---|
+| Acknowledgement, median | 26, 26, 26 | 32, 32, 33 | 228, 229, 230 | 357, 318, 324 |
+| Its p99 | 46, 41, 46 | 52, 51, 49 | 295, 294, 298 | 408, 384, 387 |
+| Read, median | 1.9, 1.9, 1.8 | 4.6, 6.0, 4.8 | 137, 140, 137 | 268, 222, 218 |
+| Its p99 | 5.7, 2.6, 5.0 | 35, 30, 35 | 186, 181, 187 | 323, 268, 266 |
+| Wait for the payout, median | 67, 66, 67 | 66, 66, 67 | 324, 326, 327 | 328, 325, 331 |
+| Its p99 | 114, 109, 114 | 114, 110, 111 | 390, 391, 395 | 392, 391, 397 |
+
+So an acknowledgement costs 6 ms more on one host and 90 to 130 ms across regions, and a read 3 ms and 80 to 130 ms. A payout waits no longer. A read's p99 on one host is the 25 ms between a relay's polls.
+At these 50 requests a second, processor time rose by 30 to 35% for a signer, by a quarter for a replica, and doubled for a gateway. It is spent for each block, and not for each request.
+
 ## What failed
 
 The replays of bug 1 passed their checks of safety at once, and then all four hung where the log should resume. There were two causes.
@@ -67,7 +84,7 @@ By reading: a gateway that was far from the heads never left a relay that had to
 | `a_restarted_gateway_keeps_the_replicas_from_replacing_…`, `a_gateway_that_returns_too_late_halts_…` | `a_confirmed_entry_outlives_…` | Gateways keep no certificate. A new gateway on the forked log is shown nothing of it. |
 | `a_file_from_another_federation_counts_as_damaged`, the unit tests of torn writes to `anchor` and `certificates` | `records_that_the_replicas_have_not_certified_are_not_applied`, `a_torn_write_costs_its_own_blocks_…`, `the_last_releases_newest_whole_slot_is_inherited` | Those files are no longer written. |
 | `former_replicas_plant_no_certificate_…` | `former_replicas_plant_no_record_…` | The same, for a signer's records. |
-| `another_branch_is_never_signed_for_…`, `no_fork_around_a_change_of_volume_…` | the same | They expect an alarm where a running signer exited. The second's blocks were stamped in 2027, which a signer may now wait for, so they are stamped in 2023. |
+| `another_branch_is_never_signed_for_…`, `no_fork_around_a_change_of_volume_…` | the same | They expect an alarm where a running signer exited. The second's blocks were stamped in 2027, which a signer may now wait for, so they are stamped in 2023. Its blocks also carry the payouts' signatures, without which no third is planned. |
 | `work_whose_anchor_cannot_be_written_…` | the same | It seals the records' file. |
 | the other tests of `follower` | the same | They run no signer, so they ask for unconfirmed blocks, which is what they had. |
 | `former_replicas_that_claim_to_be_live_…`, `writers_believe_neither_…`, `a_part_of_a_finished_volume_is_not_served` | stricter | They demand a fork, that a lie was told, and that the replica is alive. |
