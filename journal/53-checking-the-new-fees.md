@@ -61,3 +61,6 @@ The handover ended by itself after 124 s, in the third calm. The longest wait fo
 `insufficient_balance`: the load sets aside the price of a calm, and its poorest accounts cannot pay that of a peak.
 
 The outside falsification of `blame` passed unnoticed in one run of `priced`. It names one more member of an aborted ceremony, and naming all passed too, so on that starved host each had really failed to act.
+
+At a load of 1,100, with the disk saturated, chaos `hostile` 1 broke inclusion for four payouts, and `liars_that_leave_too_few_dealers_are_named…` failed, as [bug 49](bugs/49-tests-that-fail-by-their-own-fault.md) says it can.
+That chaos run took 147 s where it takes 40. Its logs were not studied. With its files in memory, and a load of about 600, the same binary and seed passed.

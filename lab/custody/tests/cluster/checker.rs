@@ -26,6 +26,7 @@ use harness::{
 use crate::CUSTODY;
 
 type Lie = (Promise, &'static str, fn(&mut History));
+type Breach = (&'static str, fn(&mut History));
 
 const SAT: Amount = Amount::ONE_SAT;
 
@@ -225,7 +226,7 @@ const LIES_WITH_PRICES: &[Lie] = &[
 
 /// What only the judge of a hostile ledger looks at, in the same run.
 #[rustfmt::skip]
-const BREACHES: &[(&str, fn(&mut History))] = &[
+const BREACHES: &[Breach] = &[
     ("does not stay within", |history| rewrite(history, child(history), |it| it.output[0].script_pubkey = Key([1; 32]).script())),
     ("where a sponsor may pay", |history| rewrite(history, child(history), |it| it.output[0].value -= Amount::from_sat(200_000))),
     ("never had the signatures", |history| {
