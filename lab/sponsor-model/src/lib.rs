@@ -143,6 +143,7 @@ impl Node for Model<'_> {
     #[allow(clippy::disallowed_methods, reason = "the state machine has verified what the log holds")]
     fn submit(&mut self, transactions: &[Transaction]) -> Result<Result<(), String>, Error> {
         let (last, parents) = transactions.split_last().expect("there is something to submit");
+        #[expect(clippy::disallowed_methods, reason = "the signers may be ideal")]
         let parents = parents.iter().cloned().map(Tx::presumed_signed);
         let package: Vec<_> = parents.chain([Tx::new(last.clone())]).collect();
         Ok(match self.ledger.submit_package(self.user, &package, Guards::default(), self.now_us) {
