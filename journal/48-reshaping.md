@@ -13,7 +13,7 @@ The vault keeps a sum for each kind of flight, so a review passes over no flight
 | The largest go first, until 55% is borrowed | Rejected on paper. What stays is the smallest coins, which make payouts dear, and nearly all the signing waits for the first settlement |
 | The smallest go first | Rejected on paper. A thin reserve is spent on dust, and the new key has no value until the end |
 | The largest coins that hold 45% stay, up to `pool_coins` of them | 99% of 40,000 coins were mined after 7 blocks, where rules 2 took 3. As payouts took from those coins, the share was made up with hundreds of crumbs |
-| **Giants go, then small coins, then pieces** | Chosen. Half of the vault is in pieces at rest, so 45% stays with room to spare, and nothing need be counted. RESULT_P99 |
+| **Giants go, then small coins, then pieces** | Chosen. Half of the vault is in pieces at rest, so 45% stays with room to spare, and nothing need be counted. It takes 3 blocks again |
 
 That order left a giant of 60% as the only free coin, so small coins now keep their own share beside one. A reserve that cannot pay for the whole sweep takes the largest first instead.
 
@@ -30,11 +30,34 @@ That order left a giant of 60% as the only free coin, so small coins now keep th
 - A stuck sweep was first raised at once only if its *sum* was valuable. The sweep that holds the last valuable coins also holds small ones, and waited a week. Any valuable input now counts.
 - A split of nearly the whole vault still waits for 30 idle seconds. Without that, a program that withdraws its fresh deposit would wait a settlement.
 - The histories that rewind as far as they may found a real fault in 3 of 48 seeds. A resume to `start_height` could go one block further than any other, and so strand the first block's coins.
+- With Bitcoin's grace margin the benchmark's handovers took 18 blocks more, and one test's depositors ran out of money. Its ledger stamps nothing ahead, so the margin is 0 again.
 - The benchmark's sponsor first did nothing. Its funding had been evicted by the scenario's first fee floor.
 
 ## Numbers
 
-NUMBERS
+`custody bench vault --reserve-btc 20` from seed 101, which no run had used. These were played with the third order above, a sponsor of 7 or 10 BTC, and a grace margin of three hours on ten-minute ledgers. They were not repeated with the last order.
+
+| Scenario | Requests | Reserve at its least, BTC | At the end | All fees over the market's | Mean price, sat | Sponsor's fees, BTC | Blocks of a handover |
+|---|---|---|---|---|---|---|---|
+| `year`, three seeds | 4.7 million | 19.9 | 103.9 | 1.36 | 9,379 | 11.3 | 891 |
+| `hostile-clients`, three seeds | 260,000 | 19.8 | 28.4 | 1.39 | 2,272 | 0.01 | 139 |
+| `fee-market`, three shapes, 10-minute blocks | 2.1 million | 19.8 | 27.5 | 1.33 | 2,680 | 0.77 | 95 |
+| the same, 20 s | 0.4 million | 20.0 | 20.0 | 1.34 | 2,893 | 1.31 | 104 |
+| the same, a block a second | 19,000 | 19.6 | 18.6 | 1.30 | 3,496 | 1.08 | 103 |
+
+Under rules 2 `year` began with 35 BTC and ended with 78.6, at 1.50 times the market and a mean price of 13,334 sat. `quarter`, `outbid`, `full-blocks`, the `slow` scenarios and the slower runs were not played.
+
+**Sizes.** The year's reserve never fell below its start, with one vote a month. So 20 BTC is for an emergency handover: by its formula, `sweep_cost` was about 17 BTC at the year's most, 54,829 coins. The sponsor's dearest month took 5.1 BTC and 209 coins at once, so 7 BTC in 600 coins has room.
+
+**Sweeps on real processes,** `bench handover --signers 4 --replace 1 --depositors 2000 --seed 7`, alternately. The host's load was 240 to 1,160 on 32 cores, so these show only that it works. All were correct, and refused nothing.
+
+| Coins | `sweep_s`, rules 2 | Rules 3 | `handover_s`, rules 2 | Rules 3 | p99 wait in ms, rules 2 | Rules 3 |
+|---|---|---|---|---|---|---|
+| 40,000 | 4.5, 3.2 | 5.2, 4.2 | 18.7, 18.9 | 27.6, 26.8 | 138, 122 | 142, 122 |
+| 500,000 | 54.1 | 27.0 | 60.2 | 37.8 | 205 | 125 |
+
+The benchmark now seasons for 4 blocks, which a retirement waits for twice. That should be the 8 s more at 40,000 coins, but no run without seasoning has shown it. Whether the second more in `sweep_s` is noise is open too.
+In virtual time `fast-blocks` is the same under both: 3 blocks for 99% of the coins, and 139 for the handover.
 
 ## Tests that changed
 
