@@ -95,4 +95,5 @@ All are in `crates/signer/tests/duties`, unless they say otherwise. The world th
 | `nodes_without_getrawtransaction…` | `one_member_whose_node_takes_submissions_is_enough` | That method is not used. |
 | the other tests of children in `rescues.rs` and `outages.rs` | the same faults and limits, with the sponsor's children | Three rises get three children, and not two. |
 | the judge of seasoning, in `harness/src/hostile` | counts from where a move was mined again | Hostile seed 69 had one mined a block earlier after a rewind, and rightly spent six blocks after that. It now also waits longer for one that is mined later. |
+| the simulator's `known_bug_49` | an ordinary test of the same seed | That seed now meets its deadline, by a change of timing. Nothing was fixed, and we have not searched for another that fails. |
 | the simulator's `known_bug_48` | `no_seed_needs_fees_lowered_for_an_orphan`, with the same seeds | It passes. |

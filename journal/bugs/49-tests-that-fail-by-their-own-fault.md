@@ -39,7 +39,7 @@
 **Review.** Other readers agreed that these tests were wrong. They found one check that a new staging had weakened, and it is restored. [The longer notes](notes.md#bug-49) have their findings.
 By reading, the leader of `lost_votes.rs` was wrong too, and its tests are as strict: it knew no true address, so its dialling could only turn a caller away, and no assertion or limit has changed.
 
-**Given up.** The old thin-links scripts keep their short deadline: `known_bug_49_no_seed_on_thin_links_fails_by_its_own_deadline`. Its seed was the one that failed of some 300 with ten members, 2 s and 250 kbit/s, so a change of the signers' timing may call for a new one.
+**Given up.** The old thin-links scripts keep their short deadline: `a_seed_on_thin_links_that_has_failed_by_its_own_deadline_passes`, whose seed passes by luck under rules 3. Its seed was the one that failed of some 300 with ten members, 2 s and 250 kbit/s, so a change of the signers' timing may call for a new one.
 The following have not come back and cannot be made to fail at will, so they have no expected failure.
 
 - In thin-links seed 700154, at one commit, a restarted member needed 224 s to catch up, most likely because repeated reports filled its link, which is [bug 104](104-reports-kept-a-member-behind.md). It passes on later code.

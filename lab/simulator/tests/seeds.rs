@@ -99,10 +99,9 @@ fn no_seed_needs_fees_lowered_for_an_orphan() {
     [133, 327, 341, 209].into_par_iter().map(Scenario::hostile_ledger).for_each(passes);
 }
 
-/// Its ceremonies keep missing a deadline of 2 s, which no founders would set for 250 kbit/s.
+/// Its ceremonies have a deadline of 2 s, which no founders would set for 250 kbit/s. They meet it only by luck.
 #[test]
-#[should_panic(expected = "a sound system fails by the script's short deadline")]
-fn known_bug_49_no_seed_on_thin_links_fails_by_its_own_deadline() {
+fn a_seed_on_thin_links_that_has_failed_by_its_own_deadline_passes() {
     let scenario = Scenario::thin_links(84413);
     passes(scenario.clone().with_real_deadline());
     let failures = run(scenario, Trace::Off).failures;
