@@ -52,8 +52,10 @@ impl View {
 
     /// Why the index has no decision of this kind on this id.
     pub fn missing(&self, what: &'static str, account: &Key, id: RequestId) -> Problem {
-        let is_of_another_kind = self.index.decision(account, id).is_some();
-        let doubt = self.check_never_accepted(account, id).err().filter(|_| !is_of_another_kind);
+        let doubt = match self.index.decision(account, id) {
+            Some(_of_another_kind) => None,
+            None => self.check_never_accepted(account, id).err(),
+        };
         doubt.unwrap_or_else(|| Fault::NotFound(what).at(self.state.position()))
     }
 

@@ -77,5 +77,12 @@ async fn a_gateway_that_has_lost_the_record_of_a_paid_request_does_not_call_it_e
         }
     }
     assert_eq!(verdict(&bank.ask(0, &paid).await), "200");
+    // Only the gateway that has lost it tells its operator so, even if the other is asked for it as a transfer.
+    assert_eq!(bank.gateways[0].transfer(&paid.account, paid.id).await?, None);
+    let complains = |name| {
+        std::fs::read_to_string(bank.devnet.dir().join(name).join("log"))
+            .map(|it| it.contains("lost a record"))
+    };
+    assert_eq!([complains("g1")?, complains("g2")?], [false, true]);
     bank.close(1).await
 }
