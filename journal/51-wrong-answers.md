@@ -58,4 +58,5 @@ At twelve intervals, Bitcoin raises it by chance with a probability of e⁻¹² 
 | `an_amount_that_no_transaction_can_fund_is_refused_and_costs_nothing` | It is `an_amount_that_no_ten_payouts_…`, with five times the coins and eight times the amount, and it checks the quote too. | The old amount is now paid in parts, which has a test of its own. |
 | `a_handover_that_waits_for_seasoning_is_not_called_stalled` | It forbids the alarm's code, and not one wording, and demands that the handover really stood idle. | It passed once the alarm was reworded. |
 | `operators_see_a_high_outflow_…` | The withdrawal over the limit fails at its quote, with 400, and nothing is signed. | Quotes check the limit now. |
+| `a_motion_to_pass_a_payout_fails_its_check_…`, `a_payout_that_nobody_can_sign_is_passed_…` | Three signers listen where no peer finds them, where two were killed. | With fewer than t signers running, no withdrawal is acknowledged any more. |
 | the example bridge's check | Dust must be refused at the quote. A new order, a transfer to oneself, must be refused after signing. | The same. |

@@ -383,11 +383,21 @@ async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retire
     founders.alice().run("custody watch --epoch 1").await;
 }
 
-/// Leaves Alice with a motion to pass a payout that nobody can sign.
+/// Leaves Alice with a motion to pass a payout that nobody can sign. Signers that were down would confirm no acceptance,
+/// so the other three run where no peer finds them.
 async fn propose_to_pass_a_frozen_payout() -> Founders {
     let mut founders = Founders::found().await;
-    founders.operators[CAROL].hot.kill("signer").await;
-    founders.operators[DAVE].hot.kill("signer").await;
+    let elsewhere = service::free_ports(3).unwrap();
+    for (index, Operator { hot, .. }) in founders.operators[BOB..].iter_mut().enumerate() {
+        hot.kill("signer").await;
+        hot.run("cp signer.toml reachable.toml").await;
+        hot.readdress("signer.toml", &[("listen", elsewhere.address(index))]);
+        hot.start("signer");
+    }
+    eventually("them to listen", async || {
+        (0..3).all(|index| std::net::TcpStream::connect(elsewhere.address(index)).is_ok()).then_some(())
+    })
+    .await;
     let withdraw = format!("custody account withdraw --to {RECIPIENT} --amount 9000 --request stuck.request");
     founders.depositor.run(&withdraw).await;
     let txid = eventually("the payout", async || {
@@ -400,14 +410,23 @@ async fn propose_to_pass_a_frozen_payout() -> Founders {
     founders
 }
 
+/// Makes a threshold of signers reachable again.
+async fn thaw(founders: &mut Founders) {
+    for Operator { hot, .. } in &mut founders.operators[CAROL..] {
+        hot.kill("signer").await;
+        hot.run("mv reachable.toml signer.toml").await;
+        hot.start("signer");
+    }
+}
+
 #[tokio::test]
 async fn a_motion_to_pass_a_payout_fails_its_check_while_the_active_key_cannot_sign() {
     let mut founders = propose_to_pass_a_frozen_payout().await;
-    founders.alice().await_json("status", "/keys/0/margin", -1).await;
-    founders.alice().assert_fails(step("review"), "active key: 2 members can sign").await;
+    founders.alice().await_json("status", "/keys/0/margin", -2).await;
+    founders.alice().assert_fails(step("review"), "active key: 1 members can sign").await;
     // With no more blocks, the payout stays in flight once it is signed.
     founders.sim.mining(0).await.unwrap();
-    founders.operators[CAROL].hot.start("signer");
+    thaw(&mut founders).await;
     founders.alice().retry("review").await;
 }
 
@@ -419,7 +438,7 @@ async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_retur
         founders.alice().step("transactions").await.contains("passed").then_some(())
     })
     .await;
-    founders.operators[CAROL].hot.start("signer");
+    thaw(&mut founders).await;
     founders.depositor.run("custody account follow stuck.request").await;
 }
 
