@@ -59,4 +59,5 @@ At twelve intervals, Bitcoin raises it by chance with a probability of e⁻¹² 
 | `a_handover_that_waits_for_seasoning_is_not_called_stalled` | It forbids the alarm's code, and not one wording, and demands that the handover really stood idle. | It passed once the alarm was reworded. |
 | `operators_see_a_high_outflow_…` | The withdrawal over the limit fails at its quote, with 400, and nothing is signed. | Quotes check the limit now. |
 | `a_motion_to_pass_a_payout_fails_its_check_…`, `a_payout_that_nobody_can_sign_is_passed_…` | Three signers listen where no peer finds them, where two were killed. | With fewer than t signers running, no withdrawal is acknowledged any more. |
+| `a_lost_replica_returns_at_another_address` | One signer is killed before the quote that must fail. | Answers from all members now show the present without a quorum of replicas. |
 | the example bridge's check | Dust must be refused at the quote. A new order, a transfer to oneself, must be refused after signing. | The same. |

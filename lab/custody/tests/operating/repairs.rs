@@ -274,7 +274,8 @@ async fn a_lost_replica_returns_at_another_address() {
     eventually("its payment", async || gateway.withdrawals(&first).await.ok()?.items.pop().filter(is_paid))
         .await;
 
-    // Two replicas of four cannot show a gateway the present, so a quote needs the new address, as the runbook says.
+    // Two replicas of four cannot show a gateway the present unless every member answers. So a quote needs the new address.
+    founders.operators[DAVE].hot.kill("signer").await;
     assert!(gateway.quote(&to, amount).await.is_err());
     founders.operators[0].hot.kill("gateway").await;
     founders.operators[0].hot.start("gateway");
