@@ -59,6 +59,8 @@ Under rules 2 `year` began with 35 BTC and ended with 78.6, at 1.50 times the ma
 The benchmark now seasons for 4 blocks, which a retirement waits for twice. That should be the 8 s more at 40,000 coins, but no run without seasoning has shown it. Whether the second more in `sweep_s` is noise is open too.
 In virtual time `fast-blocks` is the same under both: 3 blocks for 99% of the coins, and 139 for the handover.
 
+**A million equal coins** were merged and handed over in the state machine alone, with every one of four requests a block accepted at once (`VAULT_COINS=1000000`). The test first took minutes, because its own members scanned the funding block anew for each chunk.
+
 ## Tests that changed
 
 Nothing overdraws the reserve now, and the vault makes no children. So each test that asserted one of those was wrong.

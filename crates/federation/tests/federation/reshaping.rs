@@ -267,11 +267,18 @@ fn moves_that_nobody_signs_hold_up_no_sweep() {
 }
 
 /// No block of the log plans more than its share, and the ledger is never given more than its window.
+/// `VAULT_COINS=1000000` plays it with more.
 #[test]
 fn many_coins_are_handed_over_while_payouts_go_on() {
     let count = std::env::var("VAULT_COINS").map_or(60_000, |count| count.parse().unwrap());
     let params = Params { block_vbytes: 100_000, max_coins: 2 * count, ..Params::default() };
-    let mut world = World::funded(params, &vec![1_000_000; count as usize]);
+    let mut world = World::unfounded(params, count * 900_000);
+    world.finish_ceremony();
+    for _ in 0..count / 5_000 {
+        world.pay(&world.address(0), &[1_000_000; 5_000], Some(Memo::Reserve));
+        world.advance(1);
+    }
+    (0..2).for_each(|_| world.settle());
     world.rotate(4..8);
     while !world.is_retired(0) {
         assert!(world.tip().0 < count / 200);
