@@ -124,6 +124,9 @@ pub struct Members {
     pub position: Position,
     /// False if this gateway could not show that the answer is the present.
     pub caught_up: bool,
+    /// True if it is from blocks that the members have not confirmed. Those, and this position, may never count.
+    #[serde(default)]
+    pub unconfirmed: bool,
     /// Every signer that has been in an epoch, or is in the running ceremony.
     pub items: Vec<Member>,
     /// Every key that has not retired, oldest first.

@@ -171,6 +171,8 @@ async fn with_too_few_signers_nothing_is_acknowledged_until_they_return() -> Res
     await_metric(&devnet, "g1", "gateway_unconfirmed", 1.0).await?;
     let status = gateway.status().await?;
     assert!(status.unconfirmed_ms.is_some() && !status.caught_up && status.position <= last, "{status:#?}");
+    let members = gateway.members().await?;
+    assert!(members.unconfirmed && members.position > last, "{members:#?}");
     assert!(gateway.account(&depositors.account(0)).await.unwrap_err().is_catching_up());
     assert!(gateway.withdrawal(&request.account, request.id).await.unwrap_err().is_catching_up());
 
