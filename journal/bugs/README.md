@@ -128,6 +128,8 @@ The costs here are summaries, and most have not been measured.
 | 120 | [The guide could be read as running one replica's key in two processes](120-one-replica-key-in-two-processes.md) | fixed | Nothing. |
 | 121 | [Two scenarios of `bench vault` emptied their vault](121-the-benchmark-emptied-its-vault.md) | fixed | None to the system. |
 | 122 | [`may-leave` took an old list of replicas](122-may-leave-took-an-old-list-of-replicas.md) | fixed | The commands wait for the slower gateway. |
+| 123 | [A healthy index was called damaged](123-a-healthy-index-called-damaged.md) | fixed | None. |
+| 124 | [Unconfirmed health was not marked](124-unconfirmed-health-was-not-marked.md) | fixed | One more field in `members`. |
 
 ## What the fixes cost together
 
