@@ -64,6 +64,6 @@ Its test of a slow log first paused two of four replicas, and failed: a read als
 | `known_bug_79_rot_in_a_table_does_not_end_the_gateway` | replaced by `gateway/rot.rs` | The index alone still cannot return from such a read. The new test asks the same of a real process, and checks every answer after the rebuild. |
 | `passed_payouts_of_a_frozen_committee_hold_up_no_others` | freezes the old committee one block later, after its relief. Its limits are the same | A committee that freezes before it has reported the activation now stops everything, by design. |
 | The two backlog tests in `gateway/overload.rs`, and `a_restarted_gateway_knows_which_withdrawals_still_wait` | pause the ledger, where they stopped all signers. One also waits for reports to confirm the backlog. Their assertions are the same | They need accepted withdrawals that wait, and without signers none is acknowledged. |
-| `custodians_let_later_payouts_pass_those_of_a_dead_committee` | kills two of the old four after the relief, and not before the vote. It also passes the payout that the open batch becomes afterwards. Its assertions are the same | A committee without t signers can no longer be rotated out. |
+| `custodians_let_later_payouts_pass_those_of_a_dead_committee` | kills two of the old four after the relief, and not before the vote. Its assertions are the same | A committee without t signers can no longer be rotated out. |
 | `a_signer_that_cannot_write_its_anchor_stops_and_the_payout_stays_unsigned` | seals the records, and not the file `anchor`. It now demands that the request is *not* acknowledged until the signer is back | That file is gone, and the block lacks a quorum. |
 | `wiped_and_damaged_nodes_return_from_snapshots_after_the_founders_have_left` | spoils the records, and not the file `anchor` | The same. |

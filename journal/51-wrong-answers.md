@@ -50,6 +50,18 @@ At twelve intervals, Bitcoin raises it by chance with a probability of e⁻¹² 
 `payouts_behind` used to follow the deferral, which a pause hides. It now looks at the oldest payout, and says whether that lacks signatures or a mempool.
 `transaction_stuck` and `retirement_stalled` leave out what only waits for cheap fees, or each handover would raise them for a week.
 
+## A log that stands still, with every member up
+
+`after_a_power_cut_status_names_the_replica…` timed out in one run and passed in the next. Our first guess was that `status` could say nothing without confirmed blocks. By reading, it was the opposite.
+Polls prove the present without a new block, and `log_stalled` meant only "not at the present". So a gateway whose members all answered raised no such alarm, though nothing could be accepted. The alarm now also follows the stall itself, and the test of a slow log demands it.
+Whether a gateway that was started on such a log began to answer was chance: it did if the proof came before its last block. It now starts only on a live log, as the documents say. To start on the proof alone would give more reads after a power cut, and is not built.
+
+## One round of votes for a dead committee
+
+After the `pass` votes, requests were turned away for good. We guessed that a broadcast payout without `Signed` held a turn. A trace of the transactions showed instead that a third payout appeared, from the open batch, when the first was passed.
+The test had voted within a second or so of `key_frozen`, which can come well before `presence_ms` is over, since the survivors report that they lack peers. Until then the rules count on the key, and give it even new requests.
+The rule had a hole too: the batch of a key that cannot pay waited for no turn, but still for the gap, up to 30 s. It now closes in the block that shows the absence, so from then on the list is complete. The runbook says when that is.
+
 ## Fault tests that changed
 
 | Test | Change | Why |
@@ -59,5 +71,7 @@ At twelve intervals, Bitcoin raises it by chance with a probability of e⁻¹² 
 | `a_handover_that_waits_for_seasoning_is_not_called_stalled` | It forbids the alarm's code, and not one wording, and demands that the handover really stood idle. | It passed once the alarm was reworded. |
 | `operators_see_a_high_outflow_…` | The withdrawal over the limit fails at its quote, with 400, and nothing is signed. | Quotes check the limit now. |
 | `a_motion_to_pass_a_payout_fails_its_check_…`, `a_payout_that_nobody_can_sign_is_passed_…` | Three signers listen where no peer finds them, where two were killed. | With fewer than t signers running, no withdrawal is acknowledged any more. |
+| `a_motion_to_pass_a_payout_fails_its_check_…`, on a second reading | The signers return one at a time, and the check must still fail at t − 1. | The rewrite tried only t − 2, and would have missed an error of one. |
+| `custodians_let_later_payouts_pass_those_of_a_dead_committee` | It waits until the dead are absent, and then has one round of votes, as in the release. | It had been eased to vote until the backlog cleared. In the release the dead were killed before the rotation. |
 | `a_lost_replica_returns_at_another_address` | One signer is killed before the quote that must fail. | Answers from all members now show the present without a quorum of replicas. |
 | the example bridge's check | Dust must be refused at the quote. A new order, a transfer to oneself, must be refused after signing. | The same. |

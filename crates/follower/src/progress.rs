@@ -154,6 +154,11 @@ impl Progress {
             && shared.sight.borrow().has_the_heads(delivered)
     }
 
+    /// Whether the replicas say that the log grows, and this follower has read what they had a moment ago.
+    pub fn is_live(&self) -> bool {
+        self.0.sight.borrow().is_live()
+    }
+
     /// For how long no replica has shown a new block, if the log stands still or this node is cut off from it.
     pub fn stalled_for(&self) -> Option<Duration> {
         self.0.sight.borrow().stalled_for()

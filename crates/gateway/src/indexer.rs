@@ -58,7 +58,9 @@ impl Indexer {
         }
         self.index.add(position, time, *hash, events)?;
         let is_level = position == self.index.position();
-        let started = self.gateway.view().started || (*confirmed && *caught_up && is_level);
+        // On a log that stands still, it is chance whether the present is proven before the last block gets here.
+        let started = self.gateway.view().started
+            || (*confirmed && *caught_up && is_level && self.gateway.progress.is_live());
         self.gateway.waits.lock().take(time, events, started);
         if !confirmed {
             return Ok(());

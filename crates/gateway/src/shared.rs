@@ -51,10 +51,9 @@ impl Gateway {
     /// What is wrong with our hold on the log, given whether the caller has reached the present.
     pub fn doubt(&self, is_present: bool) -> Doubt {
         let unconfirmed_for = self.present.unconfirmed_for();
-        let lags = match unconfirmed_for {
-            Some(_) => self.progress.stalled_for().is_some(),
-            None => !(is_present && self.is_caught_up()),
-        };
+        // Polls can show the present while the log stands still, but then nothing is accepted.
+        let lags = self.progress.stalled_for().is_some()
+            || unconfirmed_for.is_none() && !(is_present && self.is_caught_up());
         Doubt { lags, unconfirmed_for, cause: self.progress.doubt() }
     }
 

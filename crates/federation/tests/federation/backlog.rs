@@ -120,6 +120,23 @@ fn a_dead_committees_batch_becomes_a_payout_that_custodians_can_pass_with_the_ot
 }
 
 #[test]
+fn a_dead_committees_batch_does_not_wait_for_the_gap_between_payouts() {
+    let params = Params { block_interval_ms: 600_000, pool_coins: 20, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.members[..2].iter_mut().for_each(|member| member.up = false);
+    world.wait(world.state.params().presence_ms);
+    for _ in 0..2 {
+        assert!(matches!(world.withdraw(1_000), Event::Accepted { .. }));
+        world.wait(2_000);
+    }
+    assert_eq!((payouts(&world), world.state.batched().count()), (1, 1));
+    let gap_ends = world.state.batch_deadline().unwrap();
+    world.rotate(4..8);
+    assert!(world.state.now() < gap_ends);
+    assert_eq!((payouts(&world), world.state.batched().count()), (2, 0));
+}
+
+#[test]
 fn a_snapshot_keeps_the_batch_waiting_and_an_amendment_closes_it_under_the_old_terms() {
     let mut world = behind_two_unsigned_payouts();
     world.state = world.state.restore(&world.state.snapshot()).unwrap();

@@ -7,7 +7,7 @@ use federation::{Card, State};
 /// What a gateway knows of its own hold on the log.
 #[derive(Clone, Debug)]
 pub(crate) struct Doubt {
-    /// It lacks recent blocks, or cannot tell.
+    /// The log stands still, or it lacks recent blocks, or cannot tell.
     pub lags: bool,
     /// For how long the members have confirmed none of the blocks that it has.
     pub unconfirmed_for: Option<Duration>,

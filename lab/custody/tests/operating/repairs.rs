@@ -411,13 +411,11 @@ async fn propose_to_pass_a_frozen_payout() -> Founders {
     founders
 }
 
-/// Makes a threshold of signers reachable again.
-async fn thaw(founders: &mut Founders) {
-    for Operator { hot, .. } in &mut founders.operators[CAROL..] {
-        hot.kill("signer").await;
-        hot.run("mv reachable.toml signer.toml").await;
-        hot.start("signer");
-    }
+/// Makes one of those signers reachable again.
+async fn thaw(Operator { hot, .. }: &mut Operator) {
+    hot.kill("signer").await;
+    hot.run("mv reachable.toml signer.toml").await;
+    hot.start("signer");
 }
 
 #[tokio::test]
@@ -427,7 +425,10 @@ async fn a_motion_to_pass_a_payout_fails_its_check_while_the_active_key_cannot_s
     founders.alice().assert_fails(step("review"), "active key: 1 members can sign").await;
     // With no more blocks, the payout stays in flight once it is signed.
     founders.sim.mining(0).await.unwrap();
-    thaw(&mut founders).await;
+    thaw(&mut founders.operators[CAROL]).await;
+    founders.alice().await_json("status", "/keys/0/margin", -1).await;
+    founders.alice().assert_fails(step("review"), "active key: 2 members can sign").await;
+    thaw(&mut founders.operators[DAVE]).await;
     founders.alice().retry("review").await;
 }
 
@@ -439,7 +440,8 @@ async fn a_payout_that_nobody_can_sign_is_passed_and_paid_when_the_signers_retur
         founders.alice().step("transactions").await.contains("passed").then_some(())
     })
     .await;
-    thaw(&mut founders).await;
+    thaw(&mut founders.operators[CAROL]).await;
+    thaw(&mut founders.operators[DAVE]).await;
     founders.depositor.run("custody account follow stuck.request").await;
 }
 

@@ -208,6 +208,7 @@ async fn reads_go_on_while_blocks_are_twenty_seconds_apart() -> Result<()> {
     let is_far_apart =
         async || Ok(gateway.status().await.ok().filter(|it| it.log_stalled_ms >= Some(20_000)));
     let position = eventually("the log to stand still", is_far_apart).await?.position;
+    await_alarm(&devnet, 0, "log_stalled", "").await?;
     for gateway in [devnet.gateway(0), devnet.gateway(1)] {
         let read = eventually("a balance", async || Ok(gateway.account(&account).await.ok())).await?;
         assert_eq!(read.position, position);

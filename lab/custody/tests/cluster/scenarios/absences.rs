@@ -161,21 +161,19 @@ async fn custodians_let_later_payouts_pass_those_of_a_dead_committee() -> Result
     }
     scenario.listed(scenario.deposit(1, Memo::Account(super::new_account())).await?).await?;
     scenario.await_alarm("key_frozen").await?;
+    // The alarm may come sooner, from survivors that have lost their peers. The key gets payouts until the dead are absent.
+    let are_absent = async || {
+        let members = scenario.api.members().await?.items;
+        Ok(members.iter().all(|it| it.present != ["s1", "s2"].contains(&&*it.name)).then_some(()))
+    };
+    eventually("the dead to be absent", are_absent).await?;
 
     let is_stuck = |it: &Transaction| it.purpose == "payout" && it.signer == Epoch(0) && !it.broadcast;
-    // The open batch becomes a payout only once those before it are passed, and then takes a vote too.
-    let mut stuck: Vec<Transaction> = Vec::new();
-    let pass_all = async || {
-        for payout in scenario.api.transactions().await?.items.into_iter().filter(is_stuck) {
-            if stuck.iter().all(|passed| passed.txid != payout.txid) {
-                scenario.command(&format!("devnet vote . pass --txid {}", payout.txid));
-                stuck.push(payout);
-            }
-        }
-        Ok(scenario.api.status().await?.deferral.is_none().then_some(()))
-    };
-    eventually("the backlog to clear", pass_all).await?;
+    let stuck: Vec<_> = scenario.api.transactions().await?.items.into_iter().filter(is_stuck).collect();
     assert!(!stuck.is_empty());
+    for payout in &stuck {
+        scenario.command(&format!("devnet vote . pass --txid {}", payout.txid));
+    }
     scenario.pays().await?;
     let query = gateway::api::WithdrawalQuery { limit: Some(1_000), ..Default::default() };
     let mut passed = scenario.api.withdrawals(&query).await?.items;
