@@ -130,6 +130,8 @@ The costs here are summaries, and most have not been measured.
 | 122 | [`may-leave` took an old list of replicas](122-may-leave-took-an-old-list-of-replicas.md) | fixed | The commands wait for the slower gateway. |
 | 123 | [A healthy index was called damaged](123-a-healthy-index-called-damaged.md) | fixed | None. |
 | 124 | [Unconfirmed health was not marked](124-unconfirmed-health-was-not-marked.md) | fixed | One more field in `members`. |
+| 127 | [A sponsor's wallet could stay locked in a sweep's child](127-a-wallet-locked-in-a-sweeps-child.md) | fixed | Taking the coins back costs that child's fee. |
+| 128 | [A sponsor on a stalled ledger node said that it was ready](128-a-sponsor-on-a-stalled-node.md) | fixed | None. |
 
 ## What the fixes cost together
 

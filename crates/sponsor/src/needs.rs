@@ -21,7 +21,22 @@ pub(crate) struct Need<'a> {
 
 /// The needs, the most pressing first.
 pub(crate) fn find<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec<Need<'a>>, Error> {
-    let mut flights = with_ancestors(state);
+    look_up(state, with_ancestors(state), node)
+}
+
+/// The stuck reshapes that no withdrawal waits for, also those that must not be raised now.
+pub(crate) fn reshapes<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec<Need<'a>>, Error> {
+    let urgent = with_ancestors(state).into_iter().filter(|(_, is_urgent)| *is_urgent);
+    let urgent: BTreeSet<_> = urgent.map(|(flight, _)| flight.planned.number).collect();
+    let others = state.stuck().filter(|(flight, _)| !urgent.contains(&flight.planned.number));
+    look_up(state, others.map(|(flight, _)| (flight, false)).collect(), node)
+}
+
+fn look_up<'a>(
+    state: &State,
+    mut flights: Vec<(&'a Flight, bool)>,
+    node: &mut impl Node,
+) -> Result<Vec<Need<'a>>, Error> {
     flights.retain(|(flight, _)| flight.planned.hook().is_some());
 
     // Version 3 allows one unconfirmed generation. Nothing else spends our inputs, so they are gone once it is mined.

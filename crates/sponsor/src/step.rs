@@ -1,6 +1,9 @@
 //! One round of a sponsor's work.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use bitcoin::{Amount, OutPoint, Txid};
 use chain::Error;
@@ -25,6 +28,8 @@ pub const DEFAULT_COINS: u64 = 600;
 const BLOCKS_PER_STEP: u32 = 200;
 /// A child that was refused is offered again after a block, at another fee, or after at most this many steps.
 const STEPS_TO_RETRY: u64 = 16;
+/// One transaction takes back the coins of at most this many children, which fit it even if each has fifteen.
+const MAX_RECLAIMED: usize = 5;
 
 /// A key, its wallet, and notes that only save work.
 #[derive(Debug)]
@@ -47,6 +52,8 @@ pub struct Sponsor {
 pub struct Report {
     /// Whether the wallet has blocks to read before it can act. Step again at once.
     pub is_reading: bool,
+    /// Whether the node lacks blocks that the federation has settled. It then cannot tell what needs a child.
+    pub is_node_behind: bool,
     /// The children that the node took: each one's parent, its id and its fee.
     pub children: Vec<(Txid, Txid, Amount)>,
     /// The split or merge that the node took, and its fee.
@@ -127,8 +134,11 @@ impl Sponsor {
         if report.is_reading {
             return Ok(report);
         }
+        report.is_node_behind =
+            self.height().max(self.wallet.first_block()) < state.settled_height().0 as u32;
         let market = Market::of(state);
-        let limits = Limits { rate: market.bid, max_vbytes: MAX_VBYTES.min(state.params().block_vbytes / 2) };
+        let max_vbytes = MAX_VBYTES.min(state.params().block_vbytes / 2);
+        let limits = Limits { rate: market.bid, max_vbytes, evicted: Amount::ZERO };
         let needs = needs::find(state, node)?;
         let waiting: BTreeSet<Txid> =
             needs.iter().flat_map(|need| &need.children).map(|(txid, _)| *txid).collect();
@@ -145,10 +155,62 @@ impl Sponsor {
         self.recognise_children(&needs, &mut purse, node)?;
         let jobs = self.jobs(&needs, &market, &mut report);
         report.upkeep = self.provide(&jobs, &mut purse, &market, limits, node)?;
+        let mut starved = Vec::new();
         for job in &jobs {
-            self.bump(job, &mut purse, node, &mut report)?;
+            match purse.take(&job.bid, &job.replaced) {
+                Some(coins) => self.bump(job, coins, &mut purse, node, &mut report)?,
+                None => {
+                    report.give_up(job.need, Problem::NoCoins);
+                    starved.extend(job.need.is_urgent.then(|| value_needed(&job.bid, 1)));
+                }
+            }
+        }
+        if !starved.is_empty() && report.upkeep.is_none() && self.has_been_short_for_a_block() {
+            report.upkeep = self.reclaim(state, &starved, limits, node)?;
         }
         Ok(report)
+    }
+
+    fn height(&self) -> u32 {
+        self.wallet.last_block().map_or(0, |(height, _)| height)
+    }
+
+    fn has_been_short_for_a_block(&self) -> bool {
+        self.short_since.is_some_and(|since| self.height() > since)
+    }
+
+    /// Payouts lack these amounts, and a block has freed too little. The rest of the wallet may be the change of reshapes'
+    /// children that fees have overtaken. It is taken back from those that hold the most, at the price of their fees.
+    fn reclaim(
+        &mut self,
+        state: &State,
+        lacking: &[Amount],
+        mut limits: Limits,
+        node: &mut impl Node,
+    ) -> Result<Option<(Txid, Amount)>, Error> {
+        let market = Market::of(state);
+        let last = node.entries(self.last_upkeep.as_slice())?.pop().flatten();
+        if last.is_some_and(|last| market.is_met(last.fees.base, last.vsize)) {
+            return Ok(None);
+        }
+        let mut reshapes = needs::reshapes(state, node)?;
+        reshapes.retain(|need| !market.is_met_by(need));
+        self.recognise_children(&reshapes, &mut Purse::survey(&self.wallet, node)?, node)?;
+        let children = reshapes.iter().flat_map(|need| &need.children);
+        let mut ours: Vec<_> =
+            children.filter_map(|(txid, entry)| Some((self.children.get(txid)?, entry.fees.base))).collect();
+        ours.sort_by_key(|(coins, fee)| Reverse(total(coins).checked_sub(*fee)));
+        let (mut coins, wish) = (Vec::new(), lacking.iter().copied().sum::<Amount>() * 2);
+        for (spent, fee) in ours.into_iter().take(MAX_RECLAIMED) {
+            coins.extend(spent);
+            limits.evicted += fee;
+            if total(&coins) >= wish + limits.evicted {
+                break;
+            }
+        }
+        let sources: Vec<_> = coins.into_iter().map(|coin| (coin, None)).collect();
+        let Some(upkeep) = limits.provide(lacking, &sources) else { return Ok(None) };
+        self.submit_upkeep(&upkeep, limits.rate.of(upkeep.vbytes()) + limits.evicted, node)
     }
 
     /// Works out which children are ours and what they spend, also after a restart. Whoever merely pays our address
@@ -205,15 +267,12 @@ impl Sponsor {
     fn bump(
         &mut self,
         job: &Job,
+        coins: Vec<Coin>,
         purse: &mut Purse,
         node: &mut impl Node,
         report: &mut Report,
     ) -> Result<(), Error> {
         let (need, planned) = (job.need, &job.need.flight.planned);
-        let Some(coins) = purse.take(&job.bid, &job.replaced) else {
-            report.give_up(need, Problem::NoCoins);
-            return Ok(());
-        };
         let fee = job.bid.fee(coins.len());
         let child = self.key.child(need.hook, &coins, fee);
         let txid = child.compute_txid();
@@ -274,8 +333,7 @@ impl Sponsor {
             self.short_since = None;
             return Ok(None);
         };
-        let height = self.wallet.last_block().map_or(0, |(height, _)| height);
-        let is_passed_over = height > *self.short_since.get_or_insert(height);
+        self.short_since = self.short_since.or(Some(self.height()));
         let last = node.entries(self.last_upkeep.as_slice())?.pop().flatten();
         if last.as_ref().is_some_and(|last| market.is_met(last.fees.base, last.vsize)) {
             return Ok(None);
@@ -290,7 +348,7 @@ impl Sponsor {
         let (upkeep, most) = match limits.provide(&lacking, &sources) {
             Some(upkeep) => (upkeep, Amount::ZERO),
             // The other busy coins are in upkeep that fees have overtaken. Its fee may be forgotten, but has this bound.
-            None if last.is_some() || is_passed_over => {
+            None if last.is_some() || self.has_been_short_for_a_block() => {
                 let busy: Vec<_> = purse.busy.iter().rev().map(|coin| (*coin, None)).collect();
                 let Some(upkeep) = limits.provide(&lacking, &busy) else { return Ok(None) };
                 let most = limits.rate.of(2 * limits.max_vbytes).min(total(&upkeep.coins) / 4);

@@ -47,6 +47,8 @@ impl Upkeep {
 pub(crate) struct Limits {
     pub rate: FeeRate,
     pub max_vbytes: u64,
+    /// The fees of what it takes the place of, which it pays on top.
+    pub evicted: Amount,
 }
 
 impl Limits {
@@ -55,7 +57,7 @@ impl Limits {
     }
 
     fn fee(&self, coins: usize, outputs: usize) -> Amount {
-        self.rate.of(spend_vbytes(coins, outputs))
+        self.rate.of(spend_vbytes(coins, outputs)) + self.evicted
     }
 
     fn is_worth_spending(&self, coin: &Coin) -> bool {

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bitcoin::{Amount, BlockHash};
 use federation::{State, transaction::MAX_VBYTES};
 use follower::Progress;
@@ -117,6 +117,11 @@ impl Worker {
         let state = Arc::clone(&states.borrow());
         let report = self.sponsor.step(&state, &mut self.node)?;
         self.tell(&report, &state);
+        let settled = state.settled_height();
+        ensure!(
+            !report.is_node_behind,
+            "the ledger node is behind: it is at block {height}, and the federation has settled block {settled}"
+        );
         Ok(None)
     }
 

@@ -152,3 +152,56 @@ fn a_sweep_does_not_get_the_last_of_the_wallet_and_a_later_payout_does() {
     );
     assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
 }
+
+/// Bug 127. The wallet's one coin is in a sweep's child when fees rise again. That child is not raised, either because the
+/// rest is kept for payouts, or because the sweep may now wait for cheap fees.
+#[test]
+fn what_is_kept_for_payouts_is_not_left_in_the_overtaken_child_of_a_sweep() {
+    for (may_wait, is_wiped) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut town = Town::unsponsored(Params { sweep_patience_blocks: 0, ..params() });
+        town.add_sponsor(500 * 11_153 + 3_000_000, 1);
+        town.world.rotate(4..8);
+        town.relay();
+        let payouts = [town.withdraw(1_000_000)];
+        town.relay();
+        town.market(200);
+        town.mine();
+        // The payout is raised and mined, and then the sweep is raised.
+        town.advance(1);
+        assert!(town.is_mined(payouts[0].txid));
+        let (sweep, child, _) = *town.children.last().unwrap();
+        assert!(town.waits(child) && sweep != payouts[0].txid);
+
+        town.market(260);
+        town.relay();
+        let payouts = [town.withdraw(1_000_000)];
+        town.relay();
+        if may_wait {
+            town.amend(&[
+                ("sweep_patience_blocks", 1_008),
+                ("max_fee_rate", 2_500),
+                ("min_deposit", 250_000),
+            ]);
+        }
+        town.market(if may_wait { 1_800 } else { 450 });
+        town.mine();
+        if is_wiped {
+            town.sponsors[0].wipe();
+        }
+        assert_eq!(town.world.state.bumpable().iter().all(|it| it.planned.txid != sweep), may_wait);
+        assert_eq!(town.blocks_to_mine(&payouts, 30), Some(3), "{may_wait} and {is_wiped}");
+        assert!(town.sponsors[0].balance().to_sat() > 500 * 11_153 - 1_000_000);
+    }
+}
+
+/// Bug 128. Such a node lacks the inputs of newer payouts, which look as if they were mined.
+#[test]
+fn a_sponsor_whose_node_lacks_settled_blocks_says_so() {
+    let mut town = Town::new();
+    town.overtaken(1, 100);
+    for (lacking, is_behind) in [(1, false), (0, true)] {
+        let first_lost = town.world.state.settled_height().0 as u32 + lacking;
+        town.ledger.invalidate(town.ledger.chain().at(first_lost).unwrap().hash());
+        assert_eq!(town.step(0).is_node_behind, is_behind);
+    }
+}
