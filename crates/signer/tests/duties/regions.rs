@@ -42,6 +42,16 @@ fn so_is_a_lone_payout_if_all_share_the_ledger_node_in_the_east() {
     }
 }
 
+/// Under load a withdrawal then waits for the turns before its own, and no longer however long the load lasts.
+#[test]
+fn with_that_node_ten_payouts_a_second_form_no_queue() {
+    let mut world = in_regions();
+    world.has_near_nodes = false;
+    let (early, late) = (worst(&world.waits_over(ms(3_000))), worst(&world.waits_over(ms(20_000))));
+    assert!(early.max(late) <= 500);
+    assert!(worst(&[world.longest_since_acceptance().unwrap()]) <= 750);
+}
+
 #[test]
 fn a_member_that_claims_to_be_near_everyone_slows_nothing() {
     let mut world = in_regions();
@@ -54,8 +64,9 @@ fn a_member_that_claims_to_be_near_everyone_slows_nothing() {
 fn an_idle_liar_in_the_best_place_costs_little() {
     let mut world = in_regions();
     world.net.nodes[FIRST_IN_THE_EAST].vice = Some(Vice::NeverCoordinates);
-    for _ in 0..10 {
-        world.run_for(ms(200));
+    for has_near_nodes in [[false; 10], [true; 10]].concat() {
+        world.has_near_nodes = has_near_nodes;
+        world.run_for(ms(if has_near_nodes { 200 } else { 400 }));
         assert!(worst(&world.waits_over(ms(100))) <= 200);
     }
     // The next best region's turns are longer than the gaps between these requests, so each also waits for part of one.

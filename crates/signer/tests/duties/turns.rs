@@ -73,10 +73,22 @@ fn a_ledger_node_that_is_seconds_away_calls_up_no_stand_by() {
 /// They hold the first places, so five waves pass before an honest member coordinates, or publishes.
 #[test]
 fn twenty_one_liars_of_sixty_four_form_no_queue() {
-    for vice in [Vice::NeverCoordinates, Vice::WithholdsAnswers, Vice::NeverPublishes, Vice::NeverSubmits] {
+    use Vice::{CorruptsAnswers, Hoards, NeverCoordinates, NeverPublishes, NeverSubmits, WithholdsAnswers};
+    for vice in [NeverCoordinates, WithholdsAnswers, NeverPublishes, NeverSubmits, Hoards, CorruptsAnswers] {
         let mut world = eager_world(64, |_, _| 1);
         world.net.nodes[..21].iter_mut().for_each(|node| node.vice = Some(vice));
         let (early, late) = (longest_wait(&mut world, ms(4_000)), longest_wait(&mut world, ms(8_000)));
+        assert!(early.max(late) < 4_000 && late <= early + 500);
+    }
+}
+
+/// Both at once. The liars coordinate nothing, or keep what they have had signed to themselves.
+#[test]
+fn nor_do_they_if_all_share_one_distant_ledger_node() {
+    for vice in [Vice::NeverCoordinates, Vice::Hoards] {
+        let mut world = eager_world(64, |from, to| DELAYS_MS[from % 5][to % 5]);
+        world.net.nodes[..21].iter_mut().for_each(|node| node.vice = Some(vice));
+        let (early, late) = (longest_wait(&mut world, ms(6_000)), longest_wait(&mut world, ms(18_000)));
         assert!(early.max(late) < 4_000 && late <= early + 500);
     }
 }
