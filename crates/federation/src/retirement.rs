@@ -47,8 +47,9 @@ impl State {
     }
 
     /// Nothing waits for a move, or for the sweep of coins that reached a key after it retired: its operators may have left.
+    /// Nor does anything wait for a flight that has been given up.
     pub(crate) fn is_awaited(&self, route: Route) -> bool {
-        !route.is_move && (route.is_orphan || !self.is_retired(route.signer))
+        !route.is_unsure && (route.is_orphan || !self.is_retired(route.signer))
     }
 
     /// The credited deposits to an epoch that a rewind has taken away, and that nobody has abandoned.
@@ -90,7 +91,7 @@ impl State {
         let held = held.filter(|coin| !vault.is_abandoned(&coin.outpoint.txid)).filter_map(|coin| {
             Some((self.epoch_of(self.held.get(&coin.outpoint)?.key)?.epoch, Need::Held(coin.outpoint)))
         });
-        let flights = vault.flights().flat_map(|Flight { planned, .. }| {
+        let flights = vault.unabandoned_flights().flat_map(|Flight { planned, .. }| {
             [planned.signer, planned.destination].map(|epoch| (epoch, Need::Flight(planned.txid)))
         });
         let pools = vault.pools().filter(|(_, pool)| pool.value() >= least).map(|(epoch, _)| epoch);
@@ -112,7 +113,8 @@ impl State {
         all.filter(|(epoch, _)| self.is_retired(*epoch)).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The coins on the ledger that only a retired key can spend, apart from held ones that are kept apart.
+    /// The coins on the ledger that only a retired key can spend, apart from held ones that are kept apart. What a lost
+    /// deposit strands is missing instead.
     pub(crate) fn frozen_coins(&self) -> impl Iterator<Item = Coin> {
         let pools = self.vault.pools().filter(|(epoch, _)| self.is_retired(*epoch));
         // Nearly always there is none, which saves a pass over the young coins and the flights.
@@ -120,7 +122,10 @@ impl State {
         let young = has_young.then(|| self.young_coins()).into_iter().flatten();
         let has_flights = self.vault.loads().any(|(route, _)| self.is_retired(route.signer));
         let flights = has_flights
-            .then(|| self.vault.flights())
+            .then(|| {
+                let lost = self.vault.lost_with_deposits();
+                self.vault.flights().filter(move |flight| !lost.contains(&flight.planned.txid))
+            })
             .into_iter()
             .flatten()
             .filter(|flight| self.is_retired(flight.planned.signer));

@@ -57,6 +57,11 @@ impl Patience {
         median(self.rates.iter().copied()).map(FeeRate::per_vb)
     }
 
+    /// The lowest of them.
+    pub(super) fn lowest_rate(&self) -> Option<FeeRate> {
+        self.rates.iter().copied().min().map(FeeRate::per_vb)
+    }
+
     /// Whether the share of blocks that were cheaper than `market` is no more than the share of `patience` that has passed.
     pub(super) fn accepts(&self, market: FeeRate, waited: u64, patience: u64) -> bool {
         let cheaper = self.rates.iter().filter(|rate| **rate < market.whole()).count() as u64;

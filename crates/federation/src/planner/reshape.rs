@@ -16,7 +16,7 @@ use super::{
     pieces::{Bounds, Cut, cut},
 };
 use crate::{
-    Epoch, Event, Height, Purpose, State,
+    Epoch, Event, FeeRate, Height, Purpose, State,
     books::{Tally, signed},
     coin::{Coin, value_of},
     epochs::EpochState,
@@ -93,7 +93,9 @@ impl State {
         let is_hurried = work != Work::Thin
             && self.lacks_liquidity()
             && pool.value() >= self.planner.vault_value / HELPFUL_PARTS;
-        let is_time = is_hurried || self.is_time_for(self.planner.patience.due_since(work)?);
+        let is_time = is_hurried
+            || self.is_time_for(self.planner.patience.due_since(work)?)
+                && !self.awaits_an_affordable_rate(pool);
 
         // A key that cannot sign takes nothing from payouts, and its flights must hold up no other key's.
         let loads = || self.vault.loads().filter(|(it, _)| it.signer == signer || self.can_sign(it.signer));
@@ -160,8 +162,7 @@ impl State {
         };
         let largest = |bounds| cut(pool.largest_first().take_while(is_due), bounds);
         // A reserve that will run out saves the largest coins first.
-        let all = Tally { count: pool.count(), amount: pool.value() };
-        let is_funded = self.params.cost_to_sweep(all, bounds.fee_rate) <= bounds.budget;
+        let is_funded = self.can_sweep(pool, bounds.fee_rate);
         is_funded.then(misshapen).flatten().or_else(|| within_or_beyond(bounds, is_alone, largest))
     }
 
@@ -183,6 +184,20 @@ impl State {
     fn is_time_for(&self, due: Height) -> bool {
         let (waited, patience) = (self.settled_height().since(due), self.params.sweep_patience_blocks);
         self.planner.patience.accepts(self.market_fee_rate(), waited, patience)
+    }
+
+    fn can_sweep(&self, pool: &Pool, rate: FeeRate) -> bool {
+        let all = Tally { count: pool.count(), amount: pool.value() };
+        self.params.cost_to_sweep(all, rate) <= self.spare_reserve()
+    }
+
+    /// Whether the reserve could sweep these coins at a rate that it remembers, but not at today's. Spending it on some of
+    /// them now would leave nothing for the others when fees fall. Only an emergency does that.
+    fn awaits_an_affordable_rate(&self, pool: &Pool) -> bool {
+        let would_do = |market| self.can_sweep(pool, self.params.clamp(market + FeeRate::per_vb(1)));
+        self.params.sweep_patience_blocks > 0
+            && !would_do(self.market_fee_rate())
+            && self.planner.patience.lowest_rate().is_some_and(would_do)
     }
 
     /// Whether a sponsor may raise this stuck reshape now: if it would be planned now, or requests lack coins.
@@ -214,6 +229,7 @@ impl State {
         if self.settled_height() < due + self.params.sweep_patience_blocks
             || self.epoch_state(self.activated(epoch)) == EpochState::Grace
             || cut(pool.largest_first(), unbounded).is_some()
+            || !self.can_afford(pool.value()) && self.awaits_an_affordable_rate(pool)
         {
             return;
         }

@@ -209,8 +209,7 @@ struct Vault {
     next_number: PlanNumber,
     orphans: BTreeMap<Txid, Vec<(Epoch, Coin)>>,
     abandoned: Vec<Txid>,
-    #[serde(skip_serializing)]
-    _forsaken: Vec<Txid>,
+    forsaken: Vec<Txid>,
 }
 
 /// A flight, but for its transaction.

@@ -3,7 +3,7 @@
 //! Their vote rewinds settlement to the fork, but takes nothing back: credits stand and nothing is refunded. The
 //! transactions of the lost blocks become **orphans**. Their coins are set aside until they settle again, they
 //! are not classified a second time, and our own are broadcast anew. A deposit that will never return can be
-//! **abandoned** by another vote, so that no retirement waits for it.
+//! **abandoned** by another vote, so that nothing waits for it, or for what it strands.
 //! The halt ends only when the members agree on a block that builds on the fork, which shows that it is one.
 //! Nothing is written off either: the books report what is **missing** beside what they count.
 //! No rewind reaches a deposit that we have spent, unless a test network has too little `seasoning`.
@@ -58,8 +58,19 @@ impl State {
 
     /// Changes no coin and no debt, only what is waited for. So there is nothing to undo if the deposit returns.
     pub(crate) fn abandon(&mut self, deposit: Txid) {
+        let payouts = self.vault.stranded_by(&deposit).filter(|flight| flight.holds_back_payouts());
+        for txid in payouts.map(|flight| flight.planned.txid).collect::<Vec<_>>() {
+            self.pass(txid);
+        }
         self.vault.abandon(deposit);
         self.planner.request_review();
+    }
+
+    /// An abandoned deposit has returned. Meanwhile operators were told to leave, and took their signatures with them.
+    pub(super) fn welcome_back(&mut self, deposit: &Txid) {
+        let stranded = self.vault.stranded_by(deposit).map(|flight| &flight.planned);
+        let forsaken = stranded.filter(|it| self.is_retired(it.signer)).map(|it| it.txid).collect();
+        self.vault.welcome_back(deposit, forsaken);
     }
 
     pub(super) fn count_losses(&mut self) {

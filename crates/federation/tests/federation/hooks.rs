@@ -47,7 +47,7 @@ fn bumpable(world: &World) -> Vec<Txid> {
 }
 
 /// No block takes anything while the market goes through these rates.
-fn rise_through(world: &mut World, rates: &[u64]) {
+pub fn rise_through(world: &mut World, rates: &[u64]) {
     for &rate in rates {
         world.market = FeeRate::per_vb(rate);
         for _ in 0..15 {

@@ -117,10 +117,19 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 },
             ]
         }
-        Action::Abandon { .. } => vec![
-            "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
-            "No epoch will wait for it any longer. Its credit stands, at the reserve's expense.".into(),
-        ],
+        Action::Abandon { txid } => {
+            let mut notes = vec![
+                "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
+                "No epoch will wait for it any longer. Its credit stands, at the reserve's expense.".into(),
+            ];
+            let stranded = state.vault().stranded_by(txid).count();
+            if stranded > 0 {
+                notes.push(format!(
+                    "It strands {stranded} of our transactions. Their withdrawals stay owed, and lose their place in the order."
+                ));
+            }
+            notes
+        }
     })
 }
 
