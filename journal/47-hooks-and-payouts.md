@@ -36,7 +36,7 @@ Where signing is slower than batching, two turns are unsigned at the end of near
 **Signatures outlive a rewind.** A settled block remembers the whole flight. So an undone payout can be sent and raised by anyone at once, even if its committee has gone.
 
 **Rule of seasoning.** Off regtest, `seasoning_blocks` must be at least `reorg_memory_blocks`. We did not make a plain devnet's memory follow its seasoning of 0, because no resume would then be possible there, and the runbook's drill for a deep reorganisation would freeze it.
-On such a devnet a lost deposit can still strand a payout. The books count that as missing and a vote can pass it, but nothing else knows of it, so its epoch does not retire.
+On such a devnet a lost deposit can still strand a payout. At first nothing but the books knew of that, so its epoch never retired. [The review](verification.md#the-fees-of-rules-3-read-again) brought back what `abandon` did.
 
 **The block space that may be promised** is 66% of `fee_patience_blocks` blocks, counted over unsettled payouts. The state cannot see what is mined but unsettled, so this errs on the safe side: with a depth of 6 it allows about one full block of payouts in each block, and with a depth of 30 a quarter of one.
 
@@ -63,7 +63,7 @@ All are in `crates/federation/tests/federation`. The test world now signs every 
 | `cover.rs`: prepaid quotes and waits for cover; `the_last_coins_of_a_vault_are_prepaid_…` | `a_thin_reserve_raises_no_price`, `a_request_that_cannot_pay_the_least_price_does_not_wait_for_coins`, `a_tiny_vault_of_small_coins_can_be_emptied` | Nothing is prepaid. The last no longer excuses any refusal |
 | `an_oversized_request_waits_for_a_merge_…`, `an_ordinary_amount_in_a_vault_of_small_coins_…`, `ckbtc_no_payout_outgrows_…` | `parts.rs`, `a_vault_of_small_coins_pays_an_amount_at_the_price_of_its_size`, the last with a limit of 10,000 vB | Nothing is oversized |
 | `no_more_than_forty_payouts_…`, `behind_a_long_queue_…`, the bound of 4,096 inputs | `no_more_than_two_payouts_and_a_batch_wait_for_signatures`, `requests_share_one_batch_…`, a bound of 330 | The bounds are tighter. A batch now has no limit of 30 s while nothing is signed, and could not be signed sooner if it had |
-| `lost_deposits.rs`: `one_vote_passes_every_payout_…`, `…_returns_to_a_retired_key_…`, `…_after_its_epoch_has_retired_…`, `a_stranded_transaction_gets_no_child_…` | `later_withdrawals_are_paid_once_the_loss_is_paid_in_…`, `…_returns_to_an_old_key_…` | **Eased.** Only a regtest federation without seasoning can strand a transaction, and there its epoch no longer retires |
+| `lost_deposits.rs`: `one_vote_passes_every_payout_…`, `…_returns_to_a_retired_key_…`, `…_after_its_epoch_has_retired_…`, `a_stranded_transaction_gets_no_child_…` | `later_withdrawals_are_paid_once_the_loss_is_paid_in_…`, `…_returns_to_an_old_key_…` | **Eased,** and since undone: the first three are back |
 | `the_open_batch_changes_a_coin_that_a_rewind_has_undone_…` | `an_open_batch_with_a_lost_coin_is_closed_by_the_resume_and_is_missing` | **Eased** in the same way: with seasoning, no batch holds a deposit that can be lost |
 | `an_owner_of_the_whole_vault_pays_for_the_splits_that_its_leaving_causes` | `an_owner_of_the_whole_vault_who_leaves_costs_the_reserve_no_more_than_its_splits` | **Eased.** See the choices above |
 | `amendments.rs`: `a_higher_max_fee_rate_is_no_spike_either_…`; `limits.rs`: the two tests of merges' limits | `a_payout_that_fees_have_left_behind_is_mined_once_the_maximum_is_raised`; the tests of reshaping | Spikes and those limits are gone |

@@ -202,6 +202,36 @@ have rows below, and were only sampled again. New tests are not listed, and nor 
 | The gateway's connections, the signer's job queue and floods † | Fewer are let in, and the attacks ask for the most that is allowed | As strict |
 | Hostile ledgers and the signer's tests † | They set a patience of 3 blocks, which was a constant, and `max_fee_rate` 30 | As strict. The default patience has a profile of its own |
 
+## The fees of rules 3, read again
+
+A second reader, who had written none of it, read the state machine's new fees, and compared its tests with those of `e6a74625`: 109 names had gone, and 69 tests had changed.
+No real process was run for this. The new tests are in `rises.rs`, unless another file is named.
+
+| Finding | Fix |
+|---|---|
+| A spike that outlasted the patience spent a thin reserve on merging, sweeping or writing off some of the small coins. With 5,000 coins and 0.2 BTC, 90 sat were left, and the handover did not end when fees fell to 5 sat/vB | Work waits while the reserve could sweep the key's coins at the lowest remembered rate, but not at today's. Keeping back their cost at the usual rate was rejected on paper: where fees swing widely, that is no cheap rate |
+| Sweeps of small coins borrowed all that may be borrowed, were overtaken, and waited for cheap fees. A coin of 10 BTC stayed under the old key meanwhile, for up to the whole patience | A sponsor may raise them at once while that key has a valuable coin free, and none on its way |
+| A depositor paid for a giant's pieces in the calm, and withdrew a little in a spike. The payout cut its change up at that day's bid, which cost the reserve 0.04 BTC, and could be repeated with each spike | Above the usual rate, a payout cuts its change only if the vault is out of shape |
+| Without seasoning, `abandon` passed no stranded payout, and their epoch never retired. The conversion also forgot what rules 2 had forsaken, so that retirements waited for it again | Both are back, as one derived flag on a flight. No committed state of rules 2 has a forsaken flight, so that half of the fix is untested |
+| **Left.** An account that makes requests lack coins still ends all waiting, and so can spend a thin reserve in a spike | It needs a balance beyond what the free coins can pay. Withdrawals come first |
+
+By reading, nothing was found in the sums of prices, batches and parts, in the reserve's bounds, in `disburse`, in the memos or in the derived index.
+
+| Tests | Verdict |
+|---|---|
+| The 16 or so tests in `children.rs` of sweeps and moves that fees overtake | **Had no replacement** beyond the random histories: none had small vaults, held deposits, two old keys or a retired key's undone sweep. They are back. Where the reserve cannot pay, they now demand the alarm, and an end after a top-up |
+| The floods in `cover.rs` | **The replacement was weaker:** it had no small blocks, and no flood of deposits. Both are back. **Still eased:** deposits that paid for 50 sat/vB and are swept at 500 wait for fees to fall |
+| `lost_deposits.rs` | **Eased without need,** and restored, with random histories in `chaos.rs`. The loss is now paid in before the sweep, which no longer overdraws the reserve. The test of a stranded transaction's child has no subject |
+| `known_bug_09` | **Not as strict.** It passes with a margin of 1 s, and a plain devnet has 0. So the fault stays there, though on no network with money |
+| `known_bug_14` | **Eased,** from an empty reserve to `sweep_cost`, and fairly: the other case is bug 10 |
+| `known_bug_17` | As strict for real networks, and the histories are harsher. Descendants in the mempool are not in this world. Without seasoning a stranded payout is still never paid, and no expected failure shows that any more |
+| `known_bug_57`, `100`, `107` and `114` | As strict or stricter. Those of 100 and 107 are in the signer's tests, with the stand-in's mempool |
+| `an_owner_of_the_whole_vault…` | **Eased,** from no loss to 30,000 vB for each halving of the vault. Only an opening balance can do that, and only once. A depositor must still cost nothing, in the test beside it |
+| `a_giant_deposit_is_not_cut_up…` | **Eased:** it no longer shows that a split was tried |
+| The open batch that changed a lost coin for a good one | **Eased,** for regtest without seasoning only. It took a batch that stayed open through a halt and a vote |
+| `ckbtc_no_payout_outgrows…` | It lost its refusal of too many coins, which `parts.rs` has. Entry 47 does not say so |
+| The tests of bids, handles, prepayment, crumbs, spikes and the limits on children and merges | Their mechanisms are gone. What they promised is in `hooks.rs`, `parts.rs` and `reshaping.rs`. That world's sponsor is ideal, so no test here shows that a real one bids enough |
+
 ## The attacks on `7ebe2eb`, tried again
 
 A review of `7ebe2eb` left a rough script or test for each attack that worked. A fix can make such a script pass by making its attack impossible to

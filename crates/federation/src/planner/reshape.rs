@@ -208,9 +208,22 @@ impl State {
         let has_valuables = planned.inputs.iter().any(|coin| bounds.is_valuable(coin));
         let is_urgent = match planned.purpose {
             Purpose::Move { .. } => value >= fee * MOVE_WORTH,
-            _ => due.is_some() && has_valuables || self.lacks_liquidity() && value >= self.piece() / 2,
+            _ => {
+                due.is_some() && (has_valuables || self.do_valuables_wait(planned.signer, bounds))
+                    || self.lacks_liquidity() && value >= self.piece() / 2
+            }
         };
         !self.are_fees_too_high() && (is_urgent || self.is_time_for(due.unwrap_or(planned.planned_tip)))
+    }
+
+    /// Whether this key has a valuable coin free, and none on its way. Sweeps of small coins have then borrowed all that
+    /// may be borrowed, so they must not wait for cheap fees.
+    fn do_valuables_wait(&self, epoch: Epoch, bounds: Bounds) -> bool {
+        let largest = self.vault.pool(epoch).and_then(|pool| pool.largest_first().next());
+        let sweeps = self.vault.flights().map(|flight| &flight.planned);
+        let mut sweeps = sweeps.filter(|it| it.signer == epoch && it.purpose == Purpose::Sweep);
+        largest.is_some_and(|coin| bounds.is_valuable(&coin))
+            && !sweeps.any(|it| bounds.is_valuable(&it.inputs[0]))
     }
 
     /// Whether this old key has coins that wait for cheaper fees, and the settled height at which they stop waiting.

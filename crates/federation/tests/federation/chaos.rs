@@ -105,6 +105,29 @@ fn random_histories_that_rewind_as_far_as_they_may_strand_nothing() {
     assert!(rewinds.into_inner() > 0 && losses.into_inner() > 0);
 }
 
+/// Without seasoning a lost deposit strands transactions. Custodians abandon it at once, and in the end it returns.
+#[test]
+fn random_histories_end_well_although_abandoned_deposits_return() {
+    let stranded = AtomicU64::new(0);
+    run_each_seed(|seed| {
+        let mut chaos = Chaos::new(seed, 0);
+        chaos.world.operators_leave = false;
+        for _ in 0..200 {
+            chaos.happen();
+            let world = &mut chaos.world;
+            let lost = world.state.vault().lost_deposits().next().copied();
+            if let Some(txid) = lost.filter(|_| !world.state.is_halted()) {
+                stranded.fetch_add(world.state.vault().stranded_by(&txid).count() as u64, Ordering::Relaxed);
+                world.vote(Action::Abandon { txid });
+            }
+            assert!(world.state.recount());
+        }
+        chaos.heal();
+        chaos.check_withdrawals();
+    });
+    assert!(stranded.into_inner() > 0);
+}
+
 /// With flat fees, `sweep_cost` left out a sweep's header. So a last coin waited for a reserve that raised no alarm.
 #[test]
 fn what_the_alarm_asks_for_sweeps_a_vault_of_one_coin() {

@@ -204,7 +204,7 @@ fn a_giant_that_was_deposited_in_the_calm_is_not_cut_up_in_a_spike() {
 /// The spike outlasts the patience. In it the reserve could merge, sweep or write off only some of the small coins.
 #[test]
 fn a_long_spike_does_not_spend_what_would_end_the_handover_once_fees_fall() {
-    for (small, rotates_first) in [(100_000, true), (100_000, false), (20_000, true)] {
+    for (small, rotates_first) in [(100_000, true), (100_000, false), (10_000, true)] {
         let params = Params { max_coins: 3_000, ..priced() };
         let mut world = World::unfounded(params, 20 * BTC + 5_000 * small - 20_000_000);
         world.finish_ceremony();
@@ -221,4 +221,20 @@ fn a_long_spike_does_not_spend_what_would_end_the_handover_once_fees_fall() {
         assert!(world.is_retired(0), "coins of {small} sat, with {} left", world.state.reserve());
         assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
     }
+}
+
+/// The large coins cannot be borrowed while other sweeps are in flight, and those are of small coins.
+#[test]
+fn small_sweeps_that_wait_out_a_spike_do_not_keep_valuable_coins_under_the_old_key() {
+    let mut world = World::funded(Params { sweep_patience_blocks: 1_008, ..priced() }, &[100_000; 2_000]);
+    world.advance(300);
+    world.pay(&world.address(0), &[10 * BTC], Some(Memo::Account(world.account())));
+    world.settle();
+    world.rotate(4..8);
+    world.wait(1_000);
+    assert!(world.state.vault().flights().all(|it| it.planned.inputs[0].amount < sats(BTC)));
+    world.market = FeeRate::per_vb(200);
+    world.advance(40);
+    let left = world.state.vault().pool(federation::Epoch(0)).and_then(|pool| pool.largest_first().next());
+    assert!(left.is_none_or(|coin| coin.amount < sats(BTC)), "{left:?}");
 }
