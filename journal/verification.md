@@ -204,7 +204,7 @@ have rows below, and were only sampled again. New tests are not listed, and nor 
 
 ## The fees of rules 3, read again
 
-A second reader, who had written none of it, read the state machine's new fees, and compared its tests with those of `e6a74625`: 109 names had gone, and 69 tests had changed.
+A second reader, who had written none of it, read the state machine's new fees, and compared its tests with those of `e6a74625`: 103 names had gone, and 69 tests had changed.
 No real process was run for this. The new tests are in `rises.rs`, unless another file is named.
 
 | Finding | Fix |
