@@ -232,6 +232,34 @@ By reading, nothing was found in the sums of prices, batches and parts, in the r
 | `ckbtc_no_payout_outgrows…` | It lost its refusal of too many coins, which `parts.rs` has. Entry 47 does not say so |
 | The tests of bids, handles, prepayment, crumbs, spikes and the limits on children and merges | Their mechanisms are gone. What they promised is in `hooks.rs`, `parts.rs` and `reshaping.rs`. That world's sponsor is ideal, so no test here shows that a real one bids enough |
 
+## Turns, sponsors and their checkers, read again
+
+A second reader compared the fault tests of the signer, the simulator and both checkers with those of `e6a74625`, and with the lists in [49](49-signing-in-turn.md) and [53](53-checking-the-new-fees.md).
+Only tests in virtual time were run. The checkers were read and not run.
+
+| Change | Verdict |
+|---|---|
+| Bugs 30, 92 and 107 | The same faults and limits |
+| Bug 43 | As strict. With the rule of turns taken out, it fails, with the payouts mined at 8 and 5, and so does the test that asks by hand |
+| Bug 100, and a large payment under a rise: one block became three | Forced, since nothing is prepaid |
+| Bugs 17 and 94 pass only after mempools expire | Weaker, as the design intends. The delay keeps its expected failure |
+| Bug 48 | The same seeds, without the excuse. It rests on an expiry of 30 blocks, where Core's is 2,016 |
+| Bug 49 | **Not fixed, and now without an expected failure.** Its seed passes by luck, and any change of timing may fail it again. We searched for no other seed |
+| `regions.rs` gave each member a node | 110 ms cannot be kept, since a quorum must see the node's verdict. But ten payouts a second with a shared node had gone untested there. **Restored**, at 500 ms: 424 in the first 3 s, and 318 in the next 20 |
+| 21 liars of 64 | **Added** those who hoard signatures (764 ms) or spoil answers (12 ms), and liars together with one distant node (3.5 s, and no more in a longer run) |
+| The idle liar's 250 ms | Forced: a turn is 183 ms, and payouts come every 100. **Restored** the shared node for lone payouts, at the old 200 ms |
+| `one_member_whose_node_takes_submissions_is_enough` | It had lost its check that payouts go on, which was not listed. **Restored** where one node takes them |
+| The counts of submissions, and outside `resent` | Forced. Each member now submits once, and the seven repeats are as before |
+| Outside, `turns` and `batched` excuse a batch whose old key has fewer than t members present | Not listed. It is the protocol's rule, so that custodians can pass that batch. The checker works out presence from the log by itself |
+| Simulated clients wait for the vault's first coins or flights, in every profile | Not listed. Coins now always season. So those seeds send nothing to an empty vault |
+| `plant-bugs` tries 3,000 seeds for each bug, where it tried 1,000 | Not listed. It allows a rarer catch, and excuses no fault of the system |
+| The history checker's order, parts, prices and reserve | As strict or stricter |
+
+Attacks on the sponsor found bugs [127](bugs/127-a-wallet-locked-in-a-sweeps-child.md) and [128](bugs/128-a-sponsor-on-a-stalled-node.md). By reading, we found no way to reorder payouts through `relayed`, `Signed` or a false `OutOfTurn`, to pass the sponsor's cap, or to get its key into a log. Two things remain:
+
+- Requests that wait for their turn are all looked at in each step, which [18](18-what-a-peer-may-ask.md#one-call-at-a-time) had ended for other calls. They mostly wait 300 ms and not 5 s, and a peer has at most 64. Their cost was not measured.
+- A node without an estimate no longer reports its mempool's floor. If most nodes have none and their floors are above the bid, a payout is refused and gets no child until estimates come.
+
 ## The attacks on `7ebe2eb`, tried again
 
 A review of `7ebe2eb` left a rough script or test for each attack that worked. A fix can make such a script pass by making its attack impossible to
