@@ -135,7 +135,8 @@ def halt(watcher, devnet):
 
 
 def staleness(watcher, devnet):
-    for nodes, reason in [(["b1", "b2", "b3", "b4"], "from the log"), (["g1"], "does not answer")]:
+    replicas, signers = ["b1", "b2", "b3", "b4"], ["s5", "s6", "s7", "s8", "s9"]
+    for nodes, reason in [(replicas, "from the log"), (["g1"], "does not answer"), (signers, "Too few signers")]:
         with devnet.paused(*nodes):
             watcher.sees("#stale", reason)
             watcher.sees("#address", "Hidden")

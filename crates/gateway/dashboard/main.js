@@ -61,6 +61,7 @@ function draw(data) {
 function whyStale() {
   if (failure?.code === "catching_up") return "This gateway is catching up with the log.";
   const silent = Date.now() - movedAt > STALE_AFTER_MS;
+  if (!failure && latest?.status.unconfirmed_ms && !latest.status.log_stalled_ms) return "Too few signers confirm the log, so nothing is accepted.";
   if (latest && !failure && Object.values(latest).some((it) => it.caught_up === false)) return "This gateway lags, or hears nothing from the log.";
   return silent && (failure ? "This gateway does not answer." : "No news has come from the log.");
 }
