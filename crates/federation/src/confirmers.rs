@@ -9,7 +9,10 @@
 
 use std::sync::Arc;
 
-use crate::{Card, Committee, Epoch, Key, Position, State, epochs::EpochRecord};
+use crate::{Card, Committee, Epoch, Key, Position, Rules, State, epochs::EpochRecord};
+
+/// The first version under which members confirm.
+const FIRST_RULES: Rules = Rules(3);
 
 impl State {
     /// The committees that are not relieved, oldest first. There is always one.
@@ -38,7 +41,13 @@ impl State {
     pub fn is_relieved(&self, record: &EpochRecord) -> bool {
         let reported = || reached_by_threshold(&record.committee, |card| self.reported_position(card));
         let successor = self.epoch(record.epoch + 1);
-        record.retired_time.is_some() || successor.is_some_and(|next| reported() >= Some(next.activated_at))
+        let is_done = |activation| reported() >= Some(activation) || self.is_before_confirmation(activation);
+        record.retired_time.is_some() || successor.is_some_and(|next| is_done(next.activated_at))
+    }
+
+    /// Earlier rules could replace a committee that had lost its threshold, and that one will never report.
+    fn is_before_confirmation(&self, position: Position) -> bool {
+        self.volumes().rfind(|volume| volume.base < position).is_some_and(|it| it.rules.0 < FIRST_RULES.0)
     }
 
     /// The activation that this member has yet to report, if a relief waits for that.

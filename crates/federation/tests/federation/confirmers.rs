@@ -1,6 +1,9 @@
 //! Which committees confirm a block, and when the old one is relieved.
 
-use federation::{Epoch, Position, Statement};
+use federation::{
+    Amendment, Epoch, Genesis, Position, Rules, State, Statement, accounts::Accounts, genesis::Charter,
+    governance::Action,
+};
 
 use crate::world::World;
 
@@ -88,4 +91,25 @@ fn an_old_key_confirms_only_through_members_that_stay_and_with_no_lower_threshol
     assert_eq!((world.may_sign_at_once(1), world.may_sign_at_once(2)), (vec![], vec![1, 2, 3, 4]));
     world.report();
     assert_eq!((world.may_sign_at_once(1), world.may_sign_at_once(2)), (vec![], Vec::from_iter(1..8)));
+}
+
+/// Version 2 let the custodians vote out a committee that had lost its threshold, and its epoch then never retires.
+#[test]
+fn a_committee_that_was_replaced_before_members_confirmed_need_not_come_back() {
+    let mut world = World::at_genesis(Default::default(), 0);
+    let charter = Charter { rules: Rules(2), ..Genesis::parse(&world.genesis).unwrap().charter };
+    let accounts = Accounts::opening(charter.balances.as_ref().unwrap(), &world.balances[..]).unwrap();
+    world.state = State::new(&Genesis::parse(&charter.to_toml()).unwrap(), accounts);
+    world.step();
+    world.finish_ceremony();
+    world.vote(world.rotation(4..9));
+    (0..4).for_each(|member| world.members[member].up = false);
+    world.finish_ceremony();
+    world.vote(Action::Amend(Amendment { rules: Rules(3), ..world.state.amendment() }.into()));
+    world.reports_of(4..9);
+    assert_eq!((world.state.rules(), world.is_retired(0)), (Rules(3), false));
+    assert_eq!(world.confirming_sizes(), [5], "the upgrade has stopped the federation");
+
+    world.rotate(9..12);
+    assert_eq!(world.confirming_sizes(), [5, 3]);
 }
