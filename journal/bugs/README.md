@@ -130,6 +130,8 @@ The costs here are summaries, and most have not been measured.
 | 122 | [`may-leave` took an old list of replicas](122-may-leave-took-an-old-list-of-replicas.md) | fixed | The commands wait for the slower gateway. |
 | 123 | [A healthy index was called damaged](123-a-healthy-index-called-damaged.md) | fixed | None. |
 | 124 | [Unconfirmed health was not marked](124-unconfirmed-health-was-not-marked.md) | fixed | One more field in `members`. |
+| 125 | [An upgrade waited for a dead committee](125-an-upgrade-waited-for-a-dead-committee.md) | fixed | None. |
+| 126 | [Whoever dripped blocks set the pace of a recovery](126-a-dripping-holder-set-the-pace.md) | fixed | A lone signer gives blocks back a little more slowly. |
 
 ## What the fixes cost together
 

@@ -18,10 +18,11 @@ use crate::{
 
 /// A replica that has started votes no sooner than three view timeouts later, which is 900 ms at least.
 const SHOW_EVERY: Duration = Duration::from_millis(250);
-/// Records are offered to a replica whose head has not moved in this many looks. Till then its peers may be serving it.
+/// Records are offered to a replica that has been short of them in this many looks. Till then its peers may be serving it.
 const STUCK_LOOKS: u32 = 3;
-/// A replica takes records from one holder at a time.
-const TURN_TIMEOUT: Duration = Duration::from_secs(60);
+/// A replica takes records from one holder at a time. This outlasts the turns of forty liars.
+const TURN_TIMEOUT: Duration = Duration::from_secs(300);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A final block, and the certificate that proves it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,12 +37,15 @@ pub struct Certified {
 
 impl Cluster {
     /// Keeps showing the `newest` block to every replica, so that one which has yet to vote votes only beyond it. A replica that
-    /// is stuck short of it gets the `records`, which are asked for from a height on.
+    /// stays short of it gets the `records`, which are asked for from a height on. That its head moves shows nothing, since a liar
+    /// may be dripping blocks. But while there `is_a_fork` these may be the losing branch's, so only a head that stands gets them.
     pub async fn resupply(
         &self,
         newest: &Certified,
+        is_a_fork: impl Fn() -> bool,
         records: impl Fn(u64) -> mpsc::Receiver<Record>,
     ) -> Infallible {
+        let is_a_fork = &is_a_fork;
         let stuck = |address| async move {
             let (mut link, mut last) = (wire::connect(address, self.namespace).await?, (0, 0));
             loop {
@@ -50,7 +54,7 @@ impl Cluster {
                 // Only an answer shows that the link is alive. A host that has lost power closes nothing.
                 let (head, _) = timeout(PATIENCE, self.ask_head(None, &mut link)).await??;
                 let height = head.certified.map_or(0, |(header, _)| header.height);
-                last = (height, if last.0 == height { last.1 + 1 } else { 1 });
+                last = (height, if last.0 == height || !is_a_fork() { last.1 + 1 } else { 1 });
                 if height < newest.height && last.1 >= STUCK_LOOKS {
                     return io::Result::Ok(link);
                 }
@@ -65,7 +69,7 @@ impl Cluster {
                 other => return Err(other.unexpected()),
             };
             while let Some(record) = records.recv().await {
-                timeout(TURN_TIMEOUT, write.write_all(&record.frame())).await??;
+                timeout(WRITE_TIMEOUT, write.write_all(&record.frame())).await??;
             }
             Ok(())
         };

@@ -1,20 +1,53 @@
 //! Taking final blocks from whoever [offers](crate::resupply) them, when no replica may have them any more.
 
-use std::{io, time::Duration};
+use std::{
+    collections::HashMap,
+    io,
+    net::IpAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use tokio::time::timeout;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout_at},
+};
 
 use super::node::Node;
 use crate::{
     Hash,
     certificate::Finalization,
     chain::Chain,
+    lock,
     wire::{self, Frames, MAX_RESPONSE_BYTES, Response},
 };
 
-/// A holder's turn ends if it takes this long over a certified block, beside the time that its bytes need.
-const BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A holder's turn lasts this long, beside the time that the largest block needs. Progress earns no more, or a liar would drip.
+const TURN: Duration = Duration::from_secs(2);
+
+/// One holder is heard at a time, since each may fill memory before a certificate comes. Addresses take turns, however
+/// many connections they open.
+#[derive(Default)]
+pub(super) struct Turns {
+    /// Each address's connections queue for its one place in the line.
+    places: std::sync::Mutex<HashMap<Option<IpAddr>, Weak<Mutex<()>>>>,
+    line: Mutex<()>,
+}
+
+impl Turns {
+    /// The turn lasts until this is dropped.
+    pub async fn wait(&self, from: Option<IpAddr>) -> impl Sized {
+        let place = {
+            let mut places = lock(&self.places);
+            places.retain(|_, place| place.strong_count() > 0);
+            let place = places.get(&from).and_then(Weak::upgrade).unwrap_or_default();
+            places.insert(from, Arc::downgrade(&place));
+            place
+        };
+        (place.lock_owned().await, self.line.lock().await)
+    }
+}
 
 /// Whether this certificate proves a block beyond the log's. A finished volume's keys may have leaked, so its blocks are taken
 /// only from the addresses that the application names.
@@ -28,11 +61,12 @@ pub(super) fn is_wanted(node: &Node, certificate: &Bytes) -> bool {
     node.is_ordering() && node.verifier.parse(certificate).is_some_and(|it| is_newer(&it))
 }
 
-/// Appends the records that follow `last`, until their holder hangs up, dawdles or lies.
+/// Appends the records that follow `last`, until their holder hangs up, lies or has had its turn.
 pub(super) async fn take(node: &Node, frames: &mut Frames, (height, hash): (u64, Hash)) -> io::Result<()> {
     frames.decoder_mut().set_max_frame_length(MAX_RESPONSE_BYTES);
     let mut chain = Chain::new(node.verifier.clone(), height, Some(hash));
-    while node.is_ordering() {
+    let end = Instant::now() + TURN + node.cluster.time_for_largest_block();
+    while node.is_ordering() && Instant::now() < end {
         let certified = async {
             loop {
                 let record = match wire::receive(frames).await? {
@@ -45,11 +79,31 @@ pub(super) async fn take(node: &Node, frames: &mut Frames, (height, hash): (u64,
                 }
             }
         };
-        for record in timeout(BLOCK_TIMEOUT + node.cluster.time_for_largest_block(), certified).await?? {
+        for record in timeout_at(end, certified).await?? {
             node.log.room().await;
             node.accept(&record).map_err(io::Error::other)?;
             metrics::counter!("bulletin_resupplied_blocks_total").increment(1);
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn many_connections_get_an_address_no_more_turns_than_another_has() {
+        let (turns, heard) = (Turns::default(), std::sync::Mutex::new(Vec::new()));
+        let offer = async |host: u8| {
+            let _turn = turns.wait(Some([10, 0, 0, host].into())).await;
+            lock(&heard).push(host);
+            sleep(TURN).await;
+        };
+        join_all([1, 1, 1, 1, 2, 3].map(offer)).await;
+        assert_eq!(*lock(&heard), [1, 2, 3, 1, 1, 1]);
+    }
 }

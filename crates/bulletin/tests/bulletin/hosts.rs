@@ -320,7 +320,7 @@ async fn a_reminder_calls_again_when_a_replica_has_gone_silent() {
     let block = Certified { height: 1, hash: [1; 32], certificate: vec![2; 100].into() };
     let two_calls = async { (listener.accept().await.unwrap(), listener.accept().await.unwrap()) };
     tokio::select! {
-        never = cluster.resupply(&block, |_| tokio::sync::mpsc::channel(1).1) => match never {},
+        never = cluster.resupply(&block, || false, |_| tokio::sync::mpsc::channel(1).1) => match never {},
         _ = eventually("a second call", two_calls) => {}
     }
 }

@@ -36,13 +36,14 @@ pub(crate) async fn resupply(
             sleep(LOOK_EVERY).await;
         }
     };
-    let records = &records;
+    let (records, is_a_fork) = (&records, || sight.borrow().fork().is_some());
     loop {
         until_live_is(false).await;
         let (newest, volumes) = (records.newest.lock().clone(), federation.volumes());
         let show = |(&number, newest)| {
             let cluster = federation.cluster_of(volumes.get(number as usize)?);
-            Some(async move { cluster.resupply(newest, |from| stream(records.clone(), number, from)).await })
+            let from_height = move |from| stream(records.clone(), number, from);
+            Some(async move { cluster.resupply(newest, is_a_fork, from_height).await })
         };
         let has_news = async {
             sleep(SHOW_ONE_FOR).await;
