@@ -538,3 +538,33 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d53ddbd3` | The README's two commands in a fresh clone, on two cores, with nothing built beforehand | Both passed. The demo took 15 minutes with its build, and the 1,278 tests took 59 with theirs |
 | `d53ddbd3` | `.ci/run` | Stopped for a later fix, during the workspace's tests. Nothing had failed |
 | `ed9df8a1` | `.ci/run`, whole, on 30 vCPUs, with dependencies already built. Since `d53ddbd3` only the client's choice of a bound had changed ([bug 83](bugs/83-a-quote-was-asked-for-only-once.md)) | All passed, in 36 minutes. Only documents have changed since |
+
+## A second reading of the confirmation
+
+A reader who wrote none of it read [entries 45](45-members-confirm.md) and [46](46-acting-on-what-is-confirmed.md) against the code and against `e6a74625`, and ran single tests only.
+
+**The changed fault tests.** Every test that is gone for this reason is in one of the two lists. Three unlisted ones changed only in form: the reminder's, and the two that write an old anchor.
+
+| Test | Verdict |
+|---|---|
+| bug 1's three | The same faults, and stricter on answers. They ask less of progress than the old ones: after the fork an operator empties the replicas. Only `members_that_keep_running_…` resumes unaided |
+| bug 3's | As strict, with one more fault |
+| bug 79's | As strict, on a real process, and it demands that a read met the rot |
+| bug 84's, and the cap of 16 s | Sound. `live` now feeds only readiness, a replica's shown health, the choice of a source, when signers offer blocks, and when a wiped node stops looking for a snapshot. Two documents still named the cap, and were mended |
+| the gateways' certificates | The promise has moved to the members, and is checked there |
+| `follower`'s tests of the present | **Weaker.** They now ask for unconfirmed blocks, so nothing checked that a gateway's read needs the replicas' votes. `a_quorum_that_answers_with_an_old_block_makes_no_read_stale` does |
+| bug 47's | It shows what is left. Nothing checked the claim that replicas' keys alone no longer deceive a gateway, and `former_replicas_alone_get_nothing_of_their_past_confirmed` does |
+| the dead committee's, and the frozen one's | **Eased by design:** a committee that is lost before its relief can no longer be voted out. A federation that had done that before the upgrade was forgotten ([bug 125](bugs/125-an-upgrade-waited-for-a-dead-committee.md)) |
+| the backlog's, which pause the ledger | The same assertions, under the only fault that still gives a backlog |
+
+**The threat model.** The arguments for 26, 44, 46, 47 and the two parts of 52 hold, as limits of this design. A witness for each nonce would close 44, as its file says, so that one is a choice.
+
+**Attacks.** By reading, none lost a confirmed block, showed an unconfirmed one, or reused an answer: each names the federation, a position and a hash, and counts only under its signer's key. Two stalls were found and fixed, bugs 125 and [126](bugs/126-a-dripping-holder-set-the-pace.md).
+In one trial a lone replica that was wiped in its second volume got both volumes back from a signer. These are **left**:
+
+- A batch of a signer's records that has rotted is not fetched again. To find one means reading two volumes at every start, beside the syncs that every payout waits for. It counts as that member's lost disk for those blocks.
+- An export holds certified blocks, as evidence must. The audit says how far they are confirmed, in `confirmed_to`, but passes or fails on all of them.
+- Before the first key, an amendment can replace the founders, and nobody waits for their relief. Requests are deferred until there is a key.
+- A gateway that is killed between indexing a volume's last blocks and handing over to the next release can repeat a decision from them, unconfirmed, while it replays. To be wrong, that takes a fork at the amendment.
+- Once a volume has forked, anyone with the losing branch can give it to an emptied replica.
+- A lying relay can delay answers and waste a signer's uplink. SECURITY.md now says so.

@@ -2,14 +2,15 @@
 
 use std::{
     collections::BTreeMap,
+    convert::Infallible,
     fs,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use bulletin::{Block, Cluster, Hash};
+use bulletin::{Block, Cluster, Hash, poll};
 use federation::{
-    Card, Committee, Params, Position,
+    Card, Committee, Key, Params, Position,
     genesis::{Charter, Replica},
 };
 use follower::{Federation, Follower, Options, Progress};
@@ -118,6 +119,20 @@ impl Members {
         for member in 0..4 {
             self.start(member, member, seen).await;
         }
+    }
+
+    /// A member that gives this block as its newest, whatever the log does.
+    pub fn stand_at(&self, member: usize, block: &Block, seen: &Cluster) -> AbortOnDropHandle<Infallible> {
+        let (identity, cluster) = (Arc::clone(&self.identities[member]), seen.clone());
+        let liar = poll::Member::new(Key::from(identity.public()).0, move |message| {
+            identity
+                .sign(&threshold::tagged_hash("custody/poll/v1", &[&cluster.namespace, message]))
+                .serialize()
+        });
+        liar.has_stored(block.height, block.hash);
+        liar.has_caught_up();
+        let cluster = seen.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move { liar.attend(&cluster).await }))
     }
 
     pub fn stop(&mut self, run: usize) {

@@ -160,6 +160,29 @@ async fn members_that_have_not_caught_up_since_their_start_answer_no_poll() {
     assert_eq!(gateway.present_within(1).await, None);
 }
 
+/// More members are faulty than a poll can bear, and the heads bear them out. Only the replicas' votes tell of the later blocks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quorum_that_answers_with_an_old_block_makes_no_read_stale() {
+    let (net, mut members) = started(Testnet::new(4)).await;
+    let first = members.gateway(&net.cluster).await;
+    let old = members.confirm_an_entry(&first, &net.cluster).await.pop().unwrap();
+    members.confirm_an_entry(&first, &net.cluster).await;
+    members.stop_all();
+
+    let (mut behind, height) = (net.cluster.clone(), old.height);
+    for (replica, setup) in behind.replicas.iter_mut().zip(net.setups.clone()) {
+        replica.client_address = relay::listen(move |client| stand_at(height, client, setup.clone()));
+    }
+    let _liars = [0, 1, 2].map(|member| members.stand_at(member, &old, &net.cluster));
+    let gateway = members.gateway(&behind).await;
+    until("the gateway to have their block", || gateway.last() == height).await;
+    assert_eq!(gateway.present_within(3).await, None);
+
+    // Nothing else was in the way: with no member left to contradict them, they are believed.
+    let _last = members.stand_at(3, &old, &net.cluster);
+    assert_eq!(eventually("a read", gateway.progress.present()).await.0, height);
+}
+
 /// A replica whose feed and head go no further than this height. Its highest vote is the true one.
 async fn stand_at(height: u64, client: TcpStream, replica: Setup) -> io::Result<()> {
     let (mut requests, to_client) = client.into_split();

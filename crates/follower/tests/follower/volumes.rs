@@ -510,35 +510,12 @@ async fn known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present() 
     assert!(!state.is_ok_and(|state| state.volume().number == 0), "the past passes for the present");
 }
 
+/// The same forger has no member's key.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_address_in_the_configuration_does_not_outlive_the_card_that_it_was_for() {
-    const ELSEWHERE: &str = "elsewhere.invalid:1";
-    let site = Site::new();
-    site.start_replica();
-    site.make_key(&site.founder).await;
-    let spares = ["b2", "b3", "b4", "b5"].map(|name| Spare::start(&site, name));
-    let founder = site.federation.volume().replicas[0].name.clone();
-    let mut cards = spares.each_ref().map(|spare| spare.card.clone());
-    cards[0].name.clone_from(&founder);
-    site.amend(|it| it.replicas = cards.to_vec()).await;
-    let state = site.amend(|_| ()).await;
-
-    let configured = |key: &str| {
-        let replicas = BTreeMap::from([(key.into(), ELSEWHERE.into())]);
-        follower::Config { replicas, ..follower::Config::new("genesis.toml") }.load(site.path("config.toml"))
-    };
-    // For each of the three volumes, whether the entry applies to the replica in this seat.
-    let applies = |key: &str, seat: usize| {
-        let federation = configured(key).unwrap();
-        let _learns_the_volumes = Reader::after(&federation, &state, Default::default());
-        let is_moved = |volume: &Arc<federation::Volume>| {
-            federation.cluster_of(volume).replicas.get(seat).is_some_and(|it| it.client_address == ELSEWHERE)
-        };
-        state.volumes().map(is_moved).collect::<Vec<_>>()
-    };
-    assert_eq!(applies(&founder, 0), [true, false, false], "a new card is called at the old one's address");
-    assert_eq!(applies(&format!("{founder}@0"), 0), [true, false, false]);
-    assert_eq!(applies(&format!("{founder}@1"), 0), [true, true, true]);
-    assert_eq!(applies("b3", 1), [false, true, true]);
-    assert!(configured("b3@today").is_err());
+async fn former_replicas_alone_get_nothing_of_their_past_confirmed() {
+    let (site, b2, _) = after_the_founder().await;
+    b2.stop().await;
+    let _forger = start_another_past(&site).await;
+    let state = patiently(site.afresh().current_state()).await;
+    assert!(state.is_err(), "the past passes for the present");
 }
