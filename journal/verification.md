@@ -202,6 +202,64 @@ have rows below, and were only sampled again. New tests are not listed, and nor 
 | The gateway's connections, the signer's job queue and floods † | Fewer are let in, and the attacks ask for the most that is allowed | As strict |
 | Hostile ledgers and the signer's tests † | They set a patience of 3 blocks, which was a constant, and `max_fee_rate` 30 | As strict. The default patience has a profile of its own |
 
+## The fees of rules 3, read again
+
+A second reader, who had written none of it, read the state machine's new fees, and compared its tests with those of `e6a74625`: 103 names had gone, and 69 tests had changed.
+No real process was run for this. The new tests are in `rises.rs`, unless another file is named.
+
+| Finding | Fix |
+|---|---|
+| A spike that outlasted the patience spent a thin reserve on merging, sweeping or writing off some of the small coins. With 5,000 coins and 0.2 BTC, 90 sat were left, and the handover did not end when fees fell to 5 sat/vB | Work waits while the reserve could sweep the key's coins at the lowest remembered rate, but not at today's. Keeping back their cost at the usual rate was rejected on paper: where fees swing widely, that is no cheap rate |
+| Sweeps of small coins borrowed all that may be borrowed, were overtaken, and waited for cheap fees. A coin of 10 BTC stayed under the old key meanwhile, for up to the whole patience | A sponsor may raise them at once while that key has a valuable coin free, and none on its way |
+| A depositor paid for a giant's pieces in the calm, and withdrew a little in a spike. The payout cut its change up at that day's bid, which cost the reserve 0.04 BTC, and could be repeated with each spike | Above the usual rate, a payout cuts its change only if the vault is out of shape |
+| Without seasoning, `abandon` passed no stranded payout, and their epoch never retired. The conversion also forgot what rules 2 had forsaken, so that retirements waited for it again | Both are back, as one derived flag on a flight. No committed state of rules 2 has a forsaken flight, so that half of the fix is untested |
+| **Left.** An account that makes requests lack coins still ends all waiting, and so can spend a thin reserve in a spike | It needs a balance beyond what the free coins can pay. Withdrawals come first |
+
+By reading, nothing was found in the sums of prices, batches and parts, in the reserve's bounds, in `disburse`, in the memos or in the derived index.
+
+| Tests | Verdict |
+|---|---|
+| The 16 or so tests in `children.rs` of sweeps and moves that fees overtake | **Had no replacement** beyond the random histories: none had small vaults, held deposits, two old keys or a retired key's undone sweep. They are back. Where the reserve cannot pay, they now demand the alarm, and an end after a top-up |
+| The floods in `cover.rs` | **The replacement was weaker:** it had no small blocks, and no flood of deposits. Both are back. **Still eased:** deposits that paid for 50 sat/vB and are swept at 500 wait for fees to fall |
+| `lost_deposits.rs` | **Eased without need,** and restored, with random histories in `chaos.rs`. The loss is now paid in before the sweep, which no longer overdraws the reserve. The test of a stranded transaction's child has no subject |
+| `known_bug_09` | **Not as strict.** It passes with a margin of 1 s, and a plain devnet has 0. So the fault stays there, though on no network with money |
+| `known_bug_14` | **Eased,** from an empty reserve to `sweep_cost`, and fairly: the other case is bug 10 |
+| `known_bug_17` | As strict for real networks, and the histories are harsher. Descendants in the mempool are not in this world. Without seasoning a stranded payout is still never paid, and no expected failure shows that any more |
+| `known_bug_57`, `100`, `107` and `114` | As strict or stricter. Those of 100 and 107 are in the signer's tests, with the stand-in's mempool |
+| `an_owner_of_the_whole_vault…` | **Eased,** from no loss to 30,000 vB for each halving of the vault. Only an opening balance can do that, and only once. A depositor must still cost nothing, in the test beside it |
+| `a_giant_deposit_is_not_cut_up…` | **Eased:** it no longer shows that a split was tried |
+| The open batch that changed a lost coin for a good one | **Eased,** for regtest without seasoning only. It took a batch that stayed open through a halt and a vote |
+| `ckbtc_no_payout_outgrows…` | It lost its refusal of too many coins, which `parts.rs` has. Entry 47 does not say so |
+| The tests of bids, handles, prepayment, crumbs, spikes and the limits on children and merges | Their mechanisms are gone. What they promised is in `hooks.rs`, `parts.rs` and `reshaping.rs`. That world's sponsor is ideal, so no test here shows that a real one bids enough |
+
+## Turns, sponsors and their checkers, read again
+
+A second reader compared the fault tests of the signer, the simulator and both checkers with those of `e6a74625`, and with the lists in [49](49-signing-in-turn.md) and [53](53-checking-the-new-fees.md).
+Only tests in virtual time were run. The checkers were read and not run.
+
+| Change | Verdict |
+|---|---|
+| Bugs 30, 92 and 107 | The same faults and limits |
+| Bug 43 | As strict. With the rule of turns taken out, it fails, with the payouts mined at 8 and 5, and so does the test that asks by hand |
+| Bug 100, and a large payment under a rise: one block became three | Forced, since nothing is prepaid |
+| Bugs 17 and 94 pass only after mempools expire | Weaker, as the design intends. The delay keeps its expected failure |
+| Bug 48 | The same seeds, without the excuse. It rests on an expiry of 30 blocks, where Core's is 2,016 |
+| Bug 49 | **Not fixed, and now without an expected failure.** Its seed passes by luck, and any change of timing may fail it again. We searched for no other seed |
+| `regions.rs` gave each member a node | 110 ms cannot be kept, since a quorum must see the node's verdict. But ten payouts a second with a shared node had gone untested there. **Restored**, at 500 ms: 424 in the first 3 s, and 318 in the next 20 |
+| 21 liars of 64 | **Added** those who hoard signatures (764 ms) or spoil answers (12 ms), and liars together with one distant node (3.5 s, and no more in a longer run) |
+| The idle liar's 250 ms | Forced: a turn is 183 ms, and payouts come every 100. **Restored** the shared node for lone payouts, at the old 200 ms |
+| `one_member_whose_node_takes_submissions_is_enough` | It had lost its check that payouts go on, which was not listed. **Restored** where one node takes them |
+| The counts of submissions, and outside `resent` | Forced. Each member now submits once, and the seven repeats are as before |
+| Outside, `turns` and `batched` excuse a batch whose old key has fewer than t members present | Not listed. It is the protocol's rule, so that custodians can pass that batch. The checker works out presence from the log by itself |
+| Simulated clients wait for the vault's first coins or flights, in every profile | Not listed. Coins now always season. So those seeds send nothing to an empty vault |
+| `plant-bugs` tries 3,000 seeds for each bug, where it tried 1,000 | Not listed. It allows a rarer catch, and excuses no fault of the system |
+| The history checker's order, parts, prices and reserve | As strict or stricter |
+
+Attacks on the sponsor found bugs [127](bugs/127-a-wallet-locked-in-a-sweeps-child.md) and [128](bugs/128-a-sponsor-on-a-stalled-node.md). By reading, we found no way to reorder payouts through `relayed`, `Signed` or a false `OutOfTurn`, to pass the sponsor's cap, or to get its key into a log. Two things remain:
+
+- Requests that wait for their turn are all looked at in each step, which [18](18-what-a-peer-may-ask.md#one-call-at-a-time) had ended for other calls. They mostly wait 300 ms and not 5 s, and a peer has at most 64. Their cost was not measured.
+- A node without an estimate no longer reports its mempool's floor. If most nodes have none and their floors are above the bid, a payout is refused and gets no child until estimates come.
+
 ## The attacks on `7ebe2eb`, tried again
 
 A review of `7ebe2eb` left a rough script or test for each attack that worked. A fix can make such a script pass by making its attack impossible to
