@@ -258,7 +258,7 @@ Only tests in virtual time were run. The checkers were read and not run.
 Attacks on the sponsor found bugs [127](bugs/127-a-wallet-locked-in-a-sweeps-child.md) and [128](bugs/128-a-sponsor-on-a-stalled-node.md). By reading, we found no way to reorder payouts through `relayed`, `Signed` or a false `OutOfTurn`, to pass the sponsor's cap, or to get its key into a log. Two things remain:
 
 - Requests that wait for their turn are all looked at in each step, which [18](18-what-a-peer-may-ask.md#one-call-at-a-time) had ended for other calls. They mostly wait 300 ms and not 5 s, and a peer has at most 64. Their cost was not measured.
-- A node without an estimate no longer reports its mempool's floor. If most nodes have none and their floors are above the bid, a payout is refused and gets no child until estimates come.
+- A node without an estimate no longer reports its mempool's floor. If most nodes have none and their floors are above the bid, a payout is refused and gets no child until estimates come. That is [bug 129](bugs/129-no-estimates-and-a-high-floor.md).
 
 ## The attacks on `7ebe2eb`, tried again
 
