@@ -608,12 +608,14 @@ A reader who wrote none of it read [entries 45](45-members-confirm.md) and [46](
 | bug 1's three | The same faults, and stricter on answers. They ask less of progress than the old ones: after the fork an operator empties the replicas. Only `members_that_keep_running_…` resumes unaided |
 | bug 3's | As strict, with one more fault |
 | bug 79's | As strict, on a real process, and it demands that a read met the rot |
-| bug 84's, and the cap of 16 s | Sound. `live` now feeds only readiness, a replica's shown health, the choice of a source, when signers offer blocks, and when a wiped node stops looking for a snapshot. Two documents still named the cap, and were mended |
+| bug 84's, and the cap of 16 s | Sound. `live` now feeds only readiness, a gateway's start, a replica's shown health, the choice of a source, when signers offer blocks, and when a wiped node stops looking for a snapshot. Two documents still named the cap, and were mended |
 | the gateways' certificates | The promise has moved to the members, and is checked there |
 | `follower`'s tests of the present | **Weaker.** They now ask for unconfirmed blocks, so nothing checked that a gateway's read needs the replicas' votes. `a_quorum_that_answers_with_an_old_block_makes_no_read_stale` does |
 | bug 47's | It shows what is left. Nothing checked the claim that replicas' keys alone no longer deceive a gateway, and `former_replicas_alone_get_nothing_of_their_past_confirmed` does |
 | the dead committee's, and the frozen one's | **Eased by design:** a committee that is lost before its relief can no longer be voted out. A federation that had done that before the upgrade was forgotten ([bug 125](bugs/125-an-upgrade-waited-for-a-dead-committee.md)) |
 | the backlog's, which pause the ledger | The same assertions, under the only fault that still gives a backlog |
+| the operators' two of a payout that nobody can sign | As strict. Signers that no peer can reach take the place of stopped ones |
+| `a_lost_replica_returns_at_another_address` | It also stops a signer before it demands that a quote fails. That is right: a poll that every member answers needs no votes |
 
 **The threat model.** The arguments for 26, 44, 46, 47 and the two parts of 52 hold, as limits of this design. A witness for each nonce would close 44, as its file says, so that one is a choice.
 
