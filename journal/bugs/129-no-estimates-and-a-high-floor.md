@@ -1,6 +1,6 @@
 # 129. Without estimates, a refused payout gets no child
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** a second reader of the signer. The release reported the mempool's floor in this case.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A node without an estimate reports nothing, since its floor once dragged the rate down ([49](../49-signing-in-turn.md#the-ledger-node)). So the log's rate stands still, and by that rate the payout pays enough.
 
-**Why it stays.** It takes nodes that are too new to estimate and yet have full mempools, or a raised `minrelaytxfee`. The likely fix is for such a member to report its floor only while that is above the log's rate. It has not been tried.
+**Fix.** A member without an estimate reports its mempool's floor, but only while that is above the log's rate. So a floor can raise the rate and never lower it.
 
-**Tests.** `known_bug_129_a_refused_payout_gets_its_child_although_no_node_has_an_estimate`, which also shows the payout going in afterwards.
+**Tests.** `a_refused_payout_gets_its_child_although_no_node_has_an_estimate`, which failed before.

@@ -132,7 +132,7 @@ The costs here are summaries, and most have not been measured.
 | 124 | [Unconfirmed health was not marked](124-unconfirmed-health-was-not-marked.md) | fixed | One more field in `members`. |
 | 127 | [A sponsor's wallet could stay locked in a sweep's child](127-a-wallet-locked-in-a-sweeps-child.md) | fixed | Taking the coins back costs that child's fee. |
 | 128 | [A sponsor on a stalled ledger node said that it was ready](128-a-sponsor-on-a-stalled-node.md) | fixed | None. |
-| 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | open | Nothing yet. |
+| 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

@@ -81,4 +81,6 @@ pub struct Tip {
     pub hash: BlockHash,
     /// The fee estimate, if the node has one.
     pub fee_rate: Option<FeeRate>,
+    /// The least that its mempool takes, or 0 if it does not say.
+    pub floor: FeeRate,
 }

@@ -443,10 +443,9 @@ fn a_payout_that_has_bid_the_maximum_is_mined_once_the_maximum_is_raised() {
     assert!(world.is_mined(&payout), "the raise has not helped the payout");
 }
 
-/// The nodes' mempools refuse what the last known rate pays. The payout goes in once they have estimates again.
+/// The nodes' mempools refuse what the last known rate pays.
 #[test]
-#[should_panic(expected = "it waits for estimates")]
-fn known_bug_129_a_refused_payout_gets_its_child_although_no_node_has_an_estimate() {
+fn a_refused_payout_gets_its_child_although_no_node_has_an_estimate() {
     let mut world = world_with(600_000);
     world.net.nodes.iter_mut().for_each(|node| node.estimates = false);
     world.run_for(ms(1_000));
@@ -454,8 +453,5 @@ fn known_bug_129_a_refused_payout_gets_its_child_although_no_node_has_an_estimat
     world.withdraw(1_000);
     world.run_for(ms(120_000));
     let payout = world.payouts().last().unwrap().clone();
-    let was_in_time = world.taken.contains_key(&payout.txid);
-    world.net.nodes.iter_mut().for_each(|node| node.estimates = true);
-    world.run_until("the payout", |world| world.taken.contains_key(&payout.txid));
-    assert!(was_in_time, "it waits for estimates");
+    assert!(world.taken.contains_key(&payout.txid), "it waits for estimates");
 }

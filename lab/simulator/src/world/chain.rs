@@ -65,7 +65,12 @@ impl Chain {
     pub fn tip_at(&self, hash: BlockHash) -> Tip {
         let height = self.ledger.chain().block(hash).expect("the ledger keeps every block").height;
         let fee_rate = Some(FeeRate::per_kvb(self.ledger.fee_estimate().0));
-        Tip { height: Height(height.into()), hash, fee_rate }
+        Tip {
+            height: Height(height.into()),
+            hash,
+            fee_rate,
+            floor: FeeRate::per_kvb(self.ledger.mempool().min_rate().0),
+        }
     }
 
     pub fn ancestor(&self, tip: Tip, height: Height) -> Option<&Arc<bitcoin::Block>> {

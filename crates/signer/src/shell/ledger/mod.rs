@@ -119,22 +119,24 @@ impl Node {
             },
         };
         // Settlement goes on without an estimate.
-        let estimate = self.fee_rate(client, block_vbytes).await;
+        let exact = |rate| FeeRate::per_kvb(chain::sat_per_kvb(rate));
+        let (estimate, mempool) =
+            tokio::join!(client.estimate_smart_fee(TARGET_BLOCKS), client.get_mempool_info());
+        let floor = mempool.as_ref().map(|mempool| exact(mempool.floor)).unwrap_or_default();
+        let answers =
+            estimate.and_then(|estimate| Ok((estimate, mempool?))).map_err(|error| error.to_string());
+        let estimate = answers.and_then(|(estimate, mempool)| {
+            let estimate = exact(estimate.ok_or("it has seen too few blocks and transactions")?);
+            let waiting_vbytes = (mempool.loaded != Some(false)).then_some(mempool.bytes);
+            let mined_vbytes = Some(self.mined_vbytes.load(Ordering::Relaxed)).filter(|vbytes| *vbytes > 0);
+            Ok(self.checked(estimate, &Demand { floor, waiting_vbytes, mined_vbytes }, block_vbytes))
+        });
         let fee_rate =
             estimate.inspect_err(|why| self.complain("the ledger node gives no fee estimate", why)).ok();
-        Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate })
+        Ok(Tip { height: Height(tip.height.into()), hash: tip.hash, fee_rate, floor })
     }
 
-    async fn fee_rate(&self, client: &Client, block_vbytes: u64) -> Result<FeeRate, String> {
-        let exact = |rate| FeeRate::per_kvb(chain::sat_per_kvb(rate));
-        let answers = tokio::try_join!(client.estimate_smart_fee(TARGET_BLOCKS), client.get_mempool_info());
-        let (estimate, mempool) = answers.map_err(|error| error.to_string())?;
-        let estimate = exact(estimate.ok_or("it has seen too few blocks and transactions")?);
-        let demand = Demand {
-            floor: exact(mempool.floor),
-            waiting_vbytes: (mempool.loaded != Some(false)).then_some(mempool.bytes),
-            mined_vbytes: Some(self.mined_vbytes.load(Ordering::Relaxed)).filter(|vbytes| *vbytes > 0),
-        };
+    fn checked(&self, estimate: FeeRate, demand: &Demand, block_vbytes: u64) -> FeeRate {
         let rate = demand.bound(estimate, block_vbytes);
         if rate < estimate {
             let why = format!(
@@ -142,7 +144,7 @@ impl Node {
             );
             self.complain("the ledger node's fee estimate is too high", &why);
         }
-        Ok(rate)
+        rate
     }
 
     async fn block(

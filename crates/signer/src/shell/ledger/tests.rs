@@ -90,7 +90,7 @@ async fn a_node_without_an_estimate_gives_its_tip_and_no_rate_and_the_log_says_w
     ] {
         let ours = Node::new(Network::Signet);
         let tip = ours.tip(&estimating(estimate, 0).await, 1_000_000, None).await.unwrap();
-        assert_eq!((tip.height, tip.fee_rate), (Height(7), None));
+        assert_eq!((tip.height, tip.fee_rate, tip.floor), (Height(7), None, FeeRate::per_kvb(100)));
         assert!(has_logged(&ours, reason), "{reason}");
     }
 }
