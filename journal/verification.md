@@ -288,6 +288,33 @@ half an hour before it, on a crowded host. Where a script was stale, the row nam
 | A recipient pins 40 payouts | The ledger refuses the large pin, so the script tries small ones | The key retired in 13 blocks |
 | Three rules change behind the recorded log ‡ | Yes | Its test fails, as it should, because the tests that it plays do |
 
+## The promises under rules 3
+
+A second reader, who wrote none of the product, compared [the list](../lab/promises/PROMISES.md) and the README with those of `e6a74625`. [The entry on the checkers](53-checking-the-new-fees.md#promises) has the rows that the fees restated.
+
+| Id | What changed | Verdict |
+|---|---|---|
+| P1 to P3, P5, U1 to U3 | No word | Kept. U2 and U3 lose their exception for bug 1, and C1 is stronger than U1 |
+| P4, B9, B11, M13 | A funded sponsor; t signers of the active committee too; small coins wait | As designed. **Bug 129 is a further exception to P4,** which was not |
+| M1, M3, A10 | Hooks and parts | As designed |
+| A8, A16, L1, L2, L6, M21, R1, R6, R12 | A block counts once it is confirmed, and a fork ends no node | As designed. A8 had changed unsaid (bug 124) |
+| M4 | "Sent straight after" had become "decided within 2 s" | Weaker on a slow log. The old words are back, since docs/api.md still has them |
+| M14 | One withdrawal can take 1,650 coins, where it could take about 1,700. Requests are also deferred while payouts fill two thirds of the patience | **Weaker than designed,** by 3% and by one more cause of deferral |
+| R3 | A rotten batch of a signer's records is not replaced | **Weaker than designed.** The old words are back, with the gap G13 |
+| B4, M8 | Deposits with ambiguous memos are held, where some were credited | Intended, and now in the gap G3 |
+| B7 | Its note on stranded payouts was deleted | True only off regtest, which it now says |
+
+The check was changed from the documents. It took the names of JSON fields from the code. Every check and falsification is kept, and these are new: C1 to C3, C5, F1 to F7, L2 and R10, with sponsors' faults, pins of hooks, a lost provider, and three more faults in `amnesia`.
+
+| Check | Now | Why |
+|---|---|---|
+| B7 to B9, A10, M1 | Each part counts. The parts of one withdrawal may come in any order | Parts |
+| M1, M10, M11, M9 | Allow exactly the hook. A move is owed from 124 vB and a hook, where it was 111 vB | Hooks |
+| M13 | Leaves out blocks that come while both sponsors have failed, and 3 s after | It assumes one |
+| M14 | `awaiting_signatures` needs two unsigned turns on the log, where it needed 39 payouts or 3,584 coins | The rule changed |
+| A8, and all that asks what clients had seen | Leave out answers that are marked `unconfirmed` | Bug 124 |
+| `market` | Doubles fees at each sponsor's child of a sweep, where it did at each of the vault's | Sponsors |
+
 ## Reviews and runs
 
 *The full check* means the following, run once each by a second reader on hosts with 8 vCPUs: the second checker at 43-of-64 and at several
@@ -628,3 +655,10 @@ In one trial a lone replica that was wiped in its second volume got both volumes
 - A gateway that is killed between indexing a volume's last blocks and handing over to the next release can repeat a decision from them, unconfirmed, while it replays. To be wrong, that takes a fork at the amendment.
 - Once a volume has forked, anyone with the losing branch can give it to an emptied replica.
 - A lying relay can delay answers and waste a signer's uplink. SECURITY.md now says so.
+| `6a55a03f` | The check of the promises, from here on with debug builds on 8 of 32 vCPUs, at a load of 40 to 1,250. `calm`, seed 3101, on a disk whose syncs took seconds | Held. The log once stood for 28 s. The gateways' logs showed [bug 123](bugs/123-a-healthy-index-called-damaged.md) |
+| `6a55a03f` | `amnesia`, seed 3103, on that disk | **A8 broke** 546 times ([bug 124](bugs/124-unconfirmed-health-was-not-marked.md)). **L5 broke:** the log stood for 52 s beyond the outages. All replicas were killed three times within a minute, each time waited for the last, and a restart took up to 17 s. That is the wait in L5's note, on a starved host, and stays. No answer was contradicted |
+| `6a55a03f` | `calm --parts`, seed 3105. From here on the nodes' folders are in memory. Then `--tamper` on its record | Held, with five withdrawals in parts. The new falsification `S2 log` went unnoticed, since it also changed the true record, and was mended. `C2 read` had nothing to falsify, so the scenario now reads while too few members run |
+| `6a55a03f` | `amnesia`, seed 3108, with all signers rolled back too | **A8, C5 and R10 broke,** by bugs 124 and 123. All else held |
+| `6a55a03f` | `market`, seed 3109 | The same three. No pin got in, since all ten met failed nodes |
+| `c9a74b6d` | `calm --parts --tamper`, seed 3110 | **Void:** the tester deleted its nodes' folders while clearing away earlier runs |
+| `c9a74b6d` | `market`, seed 3111, 240 s | Held: 3,725 requests, 22 pins, and 1,239 children of which 189 were mined |
