@@ -261,6 +261,26 @@ Attacks on the sponsor found bugs [127](bugs/127-a-wallet-locked-in-a-sweeps-chi
 - Requests that wait for their turn are all looked at in each step, which [18](18-what-a-peer-may-ask.md#one-call-at-a-time) had ended for other calls. They mostly wait 300 ms and not 5 s, and a peer has at most 64. Their cost was not measured.
 - A node without an estimate no longer reports its mempool's floor. If most nodes have none and their floors are above the bid, a payout is refused and gets no child until estimates come. That is [bug 129](bugs/129-no-estimates-and-a-high-floor.md).
 
+## CI, the upgrade's tests, memos and the last fixes, read again
+
+A reader who wrote none of it compared `c67003b7` with `e6a74625`, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| CI's checks | Every command, seed, count and limit is still there. **Milder in two ways:** fewer tests and chaos runs share the processors, and on a large machine the lanes `nodes`, `outsiders` and `scale` keep their files in memory, where a sync costs nothing |
+| CI's verdict | A step that fails or times out fails the run. **A lane that dies does not:** `side_by_side` reads only the last small lane's status, so steps that never ran leave the exit code 0 |
+| CI on a small machine | A fresh clone lacks nothing. The limit of 45 minutes for a step is new, and was never tried on two cores, where the tests with their build once took 59. Below 32 processors all runs in turn |
+| The upgrade's test | The same faults, load and check of the ledger. **Weaker in two ways:** no old client or old `status` is used after the vote, even on the way to the imagined release; and a call that never answers has no deadline. `rules-2.tar.xz` holds only files of `e6a74625`, unchanged |
+| Memos | They follow the protocol's table. Blocks of version 2 keep their digests: the old reading is the same function, and `Flaw` encodes as the flag did. **Any `OP_RETURN` with a push of 76 bytes counts as a malformed memo,** since it begins `6a 4c 4c`. Beside a good memo, that holds the deposit |
+| `chainflip_6063` | Its old transaction is ambiguous now. It still credits several outputs to each of two memos, and `memos.rs` has the two cases that it lost |
+| BIP 445, draft 0.14.1 | Right: the byte is 0 exactly if `g · gacc` is 1, and stands between the key and the message. The vectors are unchanged copies |
+| `known_bug_44` and its control | As strict. Both try each value of that byte, so the control cannot pass by a wrong guess, and the bug's test shows that the attack still works |
+| Bug 125 | Sound. Only an activation under version 2 relieves, and nobody can make one now |
+| Bug 126 | Sound. To bring the old rule back takes a proven fork |
+| Bug 129 | Liars alone still move nothing. It has a cost: without estimates the rate stays at the highest floor, even above `max_fee_rate`. Floors also count as known estimates, so each rise restarts the wait of the alert for an unknown rate |
+| `log_stalled`, and a gateway's start | Sound. Only certified blocks end the alarm, and f replicas can neither start a gateway nor keep it from starting |
+| A dead key's batch | Sound. A member that an old key cannot do without can close a batch early by falling silent for `presence_ms`, but could as well refuse to sign. The test has the release's one round of votes again |
+
 ## The attacks on `7ebe2eb`, tried again
 
 A review of `7ebe2eb` left a rough script or test for each attack that worked. A fix can make such a script pass by making its attack impossible to
