@@ -49,7 +49,7 @@ Now several different memos count only as a well-formed batch: runs of our outpu
 batches with their owners swapped, and no rule can tell those. Only an address for each account will end that.
 
 A memo that is merely malformed was invisible, so in a batch its output went to the next memo's account. Any `OP_RETURN` that begins with `LL` now counts as an attempt.
-Other data that begins so by chance, 3 times in 65,536, only has a deposit held.
+Other data that begins so by chance, 3 times in 65,536, only has a deposit held. We missed that every push of 76 bytes begins so, since `L` is both `OP_PUSHDATA1` and 76. A second reader saw it.
 
 The key is checked where members scan a block, and not in the state machine: a square root for each of a full block's 22,000 deposits would hold every payout up for about 100 ms (an estimate).
 

@@ -134,7 +134,7 @@ The costs here are summaries, and most have not been measured.
 | 126 | [Whoever dripped blocks set the pace of a recovery](126-a-dripping-holder-set-the-pace.md) | fixed | A lone signer gives blocks back a little more slowly. |
 | 127 | [A sponsor's wallet could stay locked in a sweep's child](127-a-wallet-locked-in-a-sweeps-child.md) | fixed | Taking the coins back costs that child's fee. |
 | 128 | [A sponsor on a stalled ledger node said that it was ready](128-a-sponsor-on-a-stalled-node.md) | fixed | None. |
-| 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | fixed | Nothing. |
+| 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | fixed | Without estimates, the rate stays at the highest floor, and each rise restarts the wait of the alert. |
 
 ## What the fixes cost together
 

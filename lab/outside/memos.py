@@ -14,7 +14,7 @@ def note(script: bytes) -> str | None:
         return "reserve"
     if len(script) == 37 and script.startswith(b"\x6a\x23LL\x01"):
         return script[5:].hex()
-    return MALFORMED if script[:1] == b"\x6a" and b"LL" in script[1:5] else None
+    return MALFORMED if script[:1] == b"\x6a" and b"LL" in script[3 if len(script) == 79 else 1 : 5] else None
 
 
 def is_valid(memo: str) -> bool:

@@ -74,7 +74,9 @@ enum Note {
 impl Note {
     fn read(script: &Script) -> Option<Self> {
         // The letters follow `OP_RETURN` at once if the push's length was left out, and otherwise after one or two bytes.
-        let has_prefix = script.as_bytes().windows(2).skip(1).take(3).any(|pair| pair == b"LL");
+        // But the opcode and the length of any push of 76 bytes read as those letters too.
+        let first = if script.len() == 3 + 76 { 3 } else { 1 };
+        let has_prefix = script.as_bytes().windows(2).take(4).skip(first).any(|pair| pair == b"LL");
         Memo::parse(script)
             .map(Note::Memo)
             .or((script.is_op_return() && has_prefix).then_some(Note::Malformed))

@@ -30,6 +30,7 @@ fn settle(world: &mut World, outputs: &str) -> (u64, u64, Vec<HoldReason>) {
         's' => data([&[0x6a, 34], &alices[2..36]].concat().into()),
         'c' => data(alices[..30].to_vec().into()),
         'l' => data([&[0x6a], &alices[2..]].concat().into()),
+        '=' => data(ScriptBuf::new_op_return([7; 76])),
         _ => data(ScriptBuf::new_op_return(b"other data")),
     };
     let outputs = outputs.chars().map(output).collect();
@@ -73,7 +74,7 @@ fn a_bad_memo_in_a_batch_gives_nobody_the_output_before_it() {
 #[test]
 fn other_data_and_a_repeated_memo_leave_no_doubt() {
     let mut world = World::small();
-    for outputs in ["a1a2", "12aa", "-1a-2"] {
+    for outputs in ["a1a2", "12aa", "-1a-2", "12=a"] {
         assert_eq!(settle(&mut world, outputs), (300_000, 0, vec![]), "{outputs}");
     }
     assert_eq!(settle(&mut world, "1-a-2b-"), (100_000, 200_000, vec![]));

@@ -33,7 +33,7 @@ pub struct Payer {
 impl Payer {
     pub async fn funded(founders: &Founders) -> Self {
         let mut payer = Self {
-            http: reqwest::Client::builder().no_proxy().build().unwrap(),
+            http: reqwest::Client::builder().no_proxy().timeout(harness::PATIENCE).build().unwrap(),
             url: format!("http://{}/v1", founders.gateway),
             federation: Digest([0; 32]),
             secret: Secret::generate(&mut rand::rngs::OsRng).into(),

@@ -39,7 +39,10 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
         operator.hot.set("RELEASE", this.display()).set("RULES", old()).step("install-release").await;
         operator.hot.set("RELEASE", &next).set("RULES", old().next());
     }
-    founders.depositor.set("RELEASE", &next).step("adopt-release").await;
+    // The last release's client rejects our parameters, so CHANGELOG.md has depositors change it first.
+    if old() != RULES {
+        founders.depositor.set("RELEASE", &next).step("adopt-release").await;
+    }
     start_early_with_a_download(&mut founders.operators[BOB].hot).await;
     assert!(founders.alice().step("propose-upgrade").await.contains(&format!("Rules: {} -> ", old())));
     install_for_all_but_dave(&founders).await;
@@ -47,6 +50,7 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
 
     payer.await_rules(old().next()).await;
     if old() == RULES {
+        founders.alice().await_json("status", "/rules", old().next().0).await;
         assert_eq!(payer.send(&payer.request(SMALL + 1)).await["code"], "dust");
     }
     for role in ["signer", "bulletin"] {

@@ -25,6 +25,7 @@ const MAX_MESSAGES: usize = 128;
 
 static WORLD: LazyLock<World> = LazyLock::new(|| {
     let mut world = World::funded(params(), &[150_000; 20]);
+    world.publishes = false;
     world.withdraw(10_000);
     world.step();
     assert!(world.state.vault().flights().any(|flight| flight.planned.is_payout()));

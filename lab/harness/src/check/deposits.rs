@@ -356,7 +356,8 @@ fn owners(transaction: &Transaction, is_watched: impl Fn(usize) -> bool) -> Vec<
     let (mut runs, mut open) = (Vec::new(), Vec::new());
     for (vout, output) in transaction.output.iter().enumerate() {
         let bytes = output.script_pubkey.as_bytes();
-        let is_meant = bytes.first() == Some(&0x6a) && (1..=3).any(|at| bytes.get(at..at + 2) == Some(b"LL"));
+        let is_meant = bytes.first() == Some(&0x6a)
+            && (if bytes.len() == 79 { 3 } else { 1 }..=3).any(|at| bytes.get(at..at + 2) == Some(b"LL"));
         match memo(output).or(is_meant.then_some(Fate::Held(HoldReason::NoMemo))) {
             Some(memo) => runs.push((std::mem::take(&mut open), memo)),
             None if is_watched(vout) => open.push(vout),
