@@ -54,12 +54,14 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 41 | [The brake](41-the-brake.md) | A withdrawal must leave as much of the outflow limit as its account has lately taken, and n − t + 1 signers' votes pause all acceptance. |
 | 42 | [Proofs for depositors and auditors](42-proofs-for-depositors.md) | Members name a chain of sheets in the reports that they post anyway, so a depositor needs only the genesis file to check a gateway. |
 | 43 | [From rules 2 to rules 3](43-rules-3.md) | The upgrade is tested from the real release, one struct reads the old bytes and writes the new, and an owner is never guessed from memos. |
+| 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. |
 | 45 | [Members confirm](45-members-confirm.md) | A signer syncs each block and says so unasked, replicas relay that and polls, and a gateway holds a block until t members have it. |
 | 46 | [Acting on what is confirmed](46-acting-on-what-is-confirmed.md) | Both committees confirm until the old one has reported the activation, and a member signs early only where its signature confirms the block. |
-| 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. |
 | 47 | [Hooks, turns and parts](47-hooks-and-payouts.md) | Every transaction has an output from which anyone can raise its fee, so the reserve insures nothing. Payouts are signed in turn, and large withdrawals are paid in parts. |
-| 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. |
 | 48 | [Reshaping](48-reshaping.md) | Sweeps, splits and merges are one operation, which waits for cheap fees unless its coins are valuable, and leaves the pieces free for payouts. |
+| 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. |
 | 50 | [Sponsors](50-sponsors.md) | A sponsor finds its wallet and even its waiting children again from its key and the ledger, and splits its coins both ahead and on demand. |
+| 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. |
 | 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. |
 | 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. |
+| 54 | [What rules 3 cost](54-what-rules-3-cost.md) | The main job's wait has doubled, untuned. This is the baseline for the work on speed. |
