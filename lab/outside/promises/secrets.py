@@ -1,6 +1,10 @@
 """P5. No node, nor any group below the threshold, reveals a signing key. Little of this shows from outside."""
 
+import multiprocessing
+import os
 from collections import defaultdict
+from functools import partial
+from itertools import compress
 
 from coincurve import PublicKey
 
@@ -27,12 +31,15 @@ def check(facts):
 
     public = {share[2:] for ceremony in facts.ceremonies for share in ceremony["verification_shares"] or []}
     public |= {epoch["group_key"] for epoch in facts.epochs}
-    for row in facts.rows["file"]:
-        data = bytes.fromhex(row["hex"])
-        windows = {data[at : at + 32] for at in range(len(data) - 31)}
-        yield "disks", not any(opens(window, public) for window in windows), row["path"]
     for row in facts.rows["printed"]:
         yield "logs", not any(opens(bytes.fromhex(word), public) for word in row["words"]), row["node"]
+    files = [(row["path"], bytes.fromhex(row["hex"])) for row in facts.rows["file"]]
+    # Every signer keeps the same blocks, so most windows recur, and each is tried once.
+    windows = list({data[at : at + 32] for _, data in files for at in range(len(data) - 31)})
+    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+        leaks = list(compress(windows, pool.map(partial(opens, public=public), windows, chunksize=20_000)))
+    for path, data in files:
+        yield "disks", not any(leak in data for leak in leaks), path
 
 
 def opens(secret, public):
