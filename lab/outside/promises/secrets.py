@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from itertools import compress
 
@@ -36,7 +37,8 @@ def check(facts):
     files = [(row["path"], bytes.fromhex(row["hex"])) for row in facts.rows["file"]]
     # Every signer keeps the same blocks, so most windows recur, and each is tried once.
     windows = list({data[at : at + 32] for _, data in files for at in range(len(data) - 31)})
-    with multiprocessing.get_context("fork").Pool(len(os.sched_getaffinity(0))) as pool:
+    # This pool ends its workers without a signal. They inherit our handler of SIGTERM, and one could die holding a lock.
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), multiprocessing.get_context("fork")) as pool:
         leaks = list(compress(windows, pool.map(partial(opens, public=public), windows, chunksize=20_000)))
     for path, data in files:
         yield "disks", not any(leak in data for leak in leaks), path
