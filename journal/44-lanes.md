@@ -27,3 +27,13 @@ A killed process loses no unsynced write either way.
 - The outside client searches every offset of a signer's files for keys. Signers now keep the log, so that took over ten minutes. It now tries each distinct window once, on all its processors, and judging takes 27 s.
 - The fuzzer's world had put the payout's signatures on the log before its members met.
 - A second reader saw that a lane which died would have left no failure.
+- Our mend of that search then hung a whole run. Its pool ended its workers with SIGTERM, for which they had inherited a handler, and one died holding a lock. We had tried it only on a saved record, where no handler is set.
+
+## Times
+
+| What | Before | Now |
+|---|---|---|
+| `cargo test --workspace` on two cores, once built | 74 minutes, with the build and the demo | 7.2 minutes, for 983 tests |
+| `.ci/run` in a fresh clone on 32 quiet vCPUs | 42 minutes | 28.7 minutes at `833c348f`, of which the builds took 8.6 and `scale` 7.7 |
+
+That run lost about five minutes to the hang above, which was its only failure, and which we ended by hand. The step passed in 105 s once it was mended. So a clean run should take about 24 minutes, which we have not seen.
