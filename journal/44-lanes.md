@@ -34,6 +34,6 @@ A killed process loses no unsynced write either way.
 | What | Before | Now |
 |---|---|---|
 | `cargo test --workspace` on two cores, once built | 74 minutes, with the build and the demo | 7.2 minutes, for 983 tests |
-| `.ci/run` in a fresh clone on 32 quiet vCPUs | 42 minutes | 28.7 minutes at `833c348f`, of which the builds took 8.6 and `scale` 7.7 |
+| `.ci/run` in a fresh clone on 32 quiet vCPUs | 42 minutes | 28.7 minutes at `d69460a5`, of which the builds took 8.6 and `scale` 7.7 |
 
 That run lost about five minutes to the hang above, which was its only failure, and which we ended by hand. The step passed in 105 s once it was mended. So a clean run should take about 24 minutes, which we have not seen.

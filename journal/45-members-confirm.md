@@ -40,7 +40,7 @@ The last blocks before a change of rules are the exception: the release that cou
 
 ## What it costs
 
-`custody bench handover --steady 12 --coins 2000 --depositors 10000`, with 64 signers on a quiet host of 32 vCPUs without IFMA. `1b9b7805` is the code just before this change, and `0c529c4e` has it, without the new fees.
+`custody bench handover --steady 12 --coins 2000 --depositors 10000`, with 64 signers on a quiet host of 32 vCPUs without IFMA. `9b681397` is the code just before this change, and `6d3a818a` has it, without the new fees.
 They ran in turn, three times each. Times are in ms, and each cell has all three runs.
 
 | | One host, before | After | `--network regions`, before | After |

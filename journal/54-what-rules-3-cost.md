@@ -6,9 +6,9 @@ All runs are of `custody bench handover`, on a quiet host of 32 vCPUs without IF
 
 ## The default case
 
-The release and `c9a74b6d` ran in turn. The release has flat fees and no seasoning, and the new code has both prices and seasoning, which lengthens its handover.
+The release and `f3f47970` ran in turn. The release has flat fees and no seasoning, and the new code has both prices and seasoning, which lengthens its handover.
 
-| | `e6a74625` | `c9a74b6d` |
+| | `e6a74625` | `f3f47970` |
 |---|---|---|
 | Wait p99 in the worst 5 s, ms | 293, 247, 232 | 553, 523, 349 |
 | Wait p99, ms | 246, 245, 218 | 453, 413, 318 |
@@ -24,7 +24,7 @@ We measured only confirmation by itself, and only at rest: it [costs a payout no
 Our guess for the tail, which we have not tested, is the turns. A payout needs 43 members who wait for a processor behind the sweep's threads. A slow payout once delayed only itself, and now delays the next.
 So the sweep's workers are the first thing to tame.
 
-## Single runs, at `c67003b7`
+## Single runs, at `a1c3eba7`
 
 | Options | Wait p99 in the worst 5 s, ms | Sweep, s | Retries |
 |---|---|---|---|

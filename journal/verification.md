@@ -263,7 +263,7 @@ Attacks on the sponsor found bugs [127](bugs/127-a-wallet-locked-in-a-sweeps-chi
 
 ## CI, the upgrade's tests, memos and the last fixes, read again
 
-A reader who wrote none of it compared `c67003b7` with `e6a74625`, and ran nothing.
+A reader who wrote none of it compared `a1c3eba7` with `e6a74625`, and ran nothing.
 
 | Change | Verdict |
 |---|---|
@@ -676,13 +676,13 @@ In one trial a lone replica that was wiped in its second volume got both volumes
 - A gateway that is killed between indexing a volume's last blocks and handing over to the next release can repeat a decision from them, unconfirmed, while it replays. To be wrong, that takes a fork at the amendment.
 - Once a volume has forked, anyone with the losing branch can give it to an emptied replica.
 - A lying relay can delay answers and waste a signer's uplink. SECURITY.md now says so.
-| `6a55a03f` | The check of the promises, from here on with debug builds on 8 of 32 vCPUs, at a load of 40 to 1,250. `calm`, seed 3101, on a disk whose syncs took seconds | Held. The tester had meant to stop it as starved, but a background run ignored SIGTERM, which is mended. The log once stood for 28 s. The gateways' logs showed [bug 123](bugs/123-a-healthy-index-called-damaged.md) |
-| `6a55a03f` | `amnesia`, seed 3103, on that disk | **A8 broke** 546 times ([bug 124](bugs/124-unconfirmed-health-was-not-marked.md)). **L5 broke:** the log stood for 52 s beyond the outages. All replicas were killed three times within a minute, each time waited for the last, and a restart took up to 17 s. That is the wait in L5's note, on a starved host, and stays. No answer was contradicted |
-| `6a55a03f` | `calm --parts`, seed 3105. From here on the nodes' folders are in memory. Then `--tamper` on its record | Held, with five withdrawals in parts. The new falsification `S2 log` went unnoticed, since it also changed the true record, and was mended. `C2 read` had nothing to falsify, so the scenario now reads while too few members run |
-| `6a55a03f` | `amnesia`, seed 3108, with all signers rolled back too | **A8, C5 and R10 broke,** by bugs 124 and 123. All else held |
-| `6a55a03f` | `market`, seed 3109 | The same three. No pin got in, since all ten met failed nodes |
-| `c9a74b6d` | `calm --parts --tamper`, seed 3110 | **Void:** the tester deleted its nodes' folders while clearing away earlier runs |
-| `c9a74b6d` | `market`, seed 3111, 240 s | Held: 3,725 requests, 22 pins, and 1,239 children of which 189 were mined |
-| `c9a74b6d` | `calm --parts --tamper`, seed 3112 | Held, and every falsification was noticed. L2 had nothing to falsify, and was shown to fail on the next run's record |
-| `a9797d4a` | `amnesia`, seed 3114, 90 s. All signers were rolled back too, and the copies of the replicas got three members | Held: 3,091 requests, and no answer contradicted. The log stood for at most 24 s |
-| `79e3938b` | The default, seed 3115. This is the only run since the fix of bug 129 | Held: 2,539 requests. No ceremony aborted, so H2 had no evidence. `--leave`, `--small`, `--thin-reserve`, `--regions` and `--replicas 7` have not been run under rules 3 |
+| `d2e9ca0b` | The check of the promises, from here on with debug builds on 8 of 32 vCPUs, at a load of 40 to 1,250. `calm`, seed 3101, on a disk whose syncs took seconds | Held. The tester had meant to stop it as starved, but a background run ignored SIGTERM, which is mended. The log once stood for 28 s. The gateways' logs showed [bug 123](bugs/123-a-healthy-index-called-damaged.md) |
+| `d2e9ca0b` | `amnesia`, seed 3103, on that disk | **A8 broke** 546 times ([bug 124](bugs/124-unconfirmed-health-was-not-marked.md)). **L5 broke:** the log stood for 52 s beyond the outages. All replicas were killed three times within a minute, each time waited for the last, and a restart took up to 17 s. That is the wait in L5's note, on a starved host, and stays. No answer was contradicted |
+| `d2e9ca0b` | `calm --parts`, seed 3105. From here on the nodes' folders are in memory. Then `--tamper` on its record | Held, with five withdrawals in parts. The new falsification `S2 log` went unnoticed, since it also changed the true record, and was mended. `C2 read` had nothing to falsify, so the scenario now reads while too few members run |
+| `d2e9ca0b` | `amnesia`, seed 3108, with all signers rolled back too | **A8, C5 and R10 broke,** by bugs 124 and 123. All else held |
+| `d2e9ca0b` | `market`, seed 3109 | The same three. No pin got in, since all ten met failed nodes |
+| `f3f47970` | `calm --parts --tamper`, seed 3110 | **Void:** the tester deleted its nodes' folders while clearing away earlier runs |
+| `f3f47970` | `market`, seed 3111, 240 s | Held: 3,725 requests, 22 pins, and 1,239 children of which 189 were mined |
+| `f3f47970` | `calm --parts --tamper`, seed 3112 | Held, and every falsification was noticed. L2 had nothing to falsify, and was shown to fail on the next run's record |
+| `35e828d5` | `amnesia`, seed 3114, 90 s. All signers were rolled back too, and the copies of the replicas got three members | Held: 3,091 requests, and no answer contradicted. The log stood for at most 24 s |
+| `75875966` | The default, seed 3115. This is the only run since the fix of bug 129 | Held: 2,539 requests. No ceremony aborted, so H2 had no evidence. `--leave`, `--small`, `--thin-reserve`, `--regions` and `--replicas 7` have not been run under rules 3 |

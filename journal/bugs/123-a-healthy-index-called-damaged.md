@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of the promises, in a run without a storm at `6a55a03f`. No release had it.
+**Found by:** the check of the promises, in a run without a storm at `d2e9ca0b`. No release had it.
 
 **How it showed.** A client read a withdrawal's id as a transfer, or the other way round. The 404 was right, but the gateway logged an error that told its operator to delete the index. Three healthy gateways did so 203 times in three minutes, and anyone could cause it. That breaks R10.
 

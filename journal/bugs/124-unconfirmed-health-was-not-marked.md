@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** the check of the promises, in `amnesia` at `6a55a03f`. No release had it.
+**Found by:** the check of the promises, in `amnesia` at `d2e9ca0b`. No release had it.
 
 **How it showed.** While blocks waited for signers, `/v1/members` gave position 4,039, and the same gateway's `status` then gave 3,877. The first was on a branch that lost. The answer had `caught_up: false`, which says that it may be old, and not that it may never count. That breaks A8.
 
