@@ -164,6 +164,8 @@ pub enum Event {
         #[schema(value_type = u64)]
         amount: Amount,
     },
+    /// Members and custodians have cut the log, and so begun this term. The next volume opens with it.
+    Cut { term: crate::Term },
 }
 
 impl Event {

@@ -118,4 +118,6 @@ pub enum AbortReason {
     Unsigned,
     /// The dealings sum to no usable key.
     NoKey,
+    /// The log was cut while it ran. No member is blamed.
+    Cut,
 }

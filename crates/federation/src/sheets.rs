@@ -47,7 +47,7 @@ pub struct Header {
     /// The key in the deposit address then.
     pub active: Option<Key>,
     /// Who was in charge then.
-    pub term: Term,
+    pub term: Tenure,
     /// The hash of its [`Outline`].
     pub contents: Digest,
     /// The hashes of earlier sheets, one for each stride.
@@ -57,7 +57,7 @@ pub struct Header {
 /// Which committee is active, and which votes are past. It lets a depositor [stop trusting](crate::proof::Incumbent) all
 /// others: an aborted committee's vote looks like any, and a threshold of one committee may be one of the next as well.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Term {
+pub struct Tenure {
     /// The id of the motion that chose the active committee. For the founders, it is the federation's.
     pub motion: Digest,
     /// The newest ceremony that has ended, or 0. A motion from before it can choose no further committee.
@@ -228,6 +228,11 @@ pub(crate) struct Sheets {
 }
 
 impl Sheets {
+    /// Gives up the wanted sheet, since the reports that name it might no longer confirm it.
+    pub(crate) fn want_none(&mut self) {
+        self.wanted = None;
+    }
+
     /// Notes that every request from before `time` has expired, and which of them had been accepted.
     pub(crate) fn expire(&mut self, time: Timestamp, accepted: Vec<Mark>) {
         self.expired.end = self.expired.end.max(time);
@@ -293,22 +298,22 @@ impl State {
             self.close_sheet(Digest(*block));
         }
         if self.sheets.wanted.is_some() && self.confirmers().nth(1).is_some() {
-            self.sheets.wanted = None;
+            self.sheets.want_none();
         }
     }
 
-    fn term(&self) -> Term {
+    fn tenure(&self) -> Tenure {
         let mut motions = self.motions.rotations.iter().rev().map(|vote| &vote.motion);
         let chosen = self.active().and_then(|active| motions.find(|it| it.ceremony + 1 == active.ceremony));
         let running = u64::from(self.running_ceremony().is_some());
-        Term {
+        Tenure {
             motion: chosen.map_or(self.id, |motion| motion.id()),
             ceremony: CeremonyId(self.newest_ceremony().id.0.saturating_sub(running)),
         }
     }
 
     fn close_sheet(&mut self, block: Digest) {
-        let term = self.term();
+        let term = self.tenure();
         let (position, time, active) = (self.position, self.now, self.active().map(|it| it.group_key));
         let Sheets { decided, expired, forgotten, last, wanted, .. } = &mut self.sheets;
         let whole = Page {

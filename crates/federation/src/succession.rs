@@ -7,7 +7,11 @@
 
 use std::sync::Arc;
 
-use crate::{Checkpoint, Entry, State, Timestamp, Volume, entry::concerns_succession};
+use crate::{
+    Checkpoint, Entry, State, Timestamp, Volume,
+    cut::{BadCut, Cut, SignedCut},
+    entry::concerns_succession,
+};
 
 /// The line of committees. Its state is true in nothing else, so it stays hidden.
 pub struct Succession(State);
@@ -23,6 +27,16 @@ impl Succession {
         let relevant = entries.iter().map(AsRef::as_ref).filter(|bytes| concerns_succession(bytes));
         let opened: Vec<_> = relevant.filter_map(|bytes| Entry::open(bytes, self.0.id()).ok()).collect();
         self.0.apply(hash, time, &opened);
+    }
+
+    /// Like [`State::check_cut`], but for the stops. Without reports it cannot tell whose are needed.
+    pub fn check_cut(&self, signed: &SignedCut) -> Result<(), BadCut> {
+        self.0.check_vote_for_cut(signed)
+    }
+
+    /// See [`State::apply_cut`].
+    pub fn apply_cut(&mut self, hash: &[u8; 32], cut: &Cut) {
+        self.0.apply_cut(hash, cut);
     }
 
     /// See [`State::volume`].

@@ -16,7 +16,7 @@ use bitcoin::{
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Epoch, Height, Key, PlanNumber, Sequence, Uptime, coin::Coin};
+use crate::{Epoch, Height, Key, PlanNumber, Sequence, Term, Uptime, coin::Coin};
 
 /// The least that a taproot output may hold.
 pub const DUST: Amount = Amount::from_sat(330);
@@ -140,6 +140,9 @@ pub struct Planned {
     pub planned_at: Uptime,
     /// The ledger's tip at that time.
     pub planned_tip: Height,
+    /// The term in which it was planned, which is its lock time. So two terms never plan the same transaction, and their
+    /// partial signatures cannot add up. The ledger ignores the lock time, since every input is final.
+    pub term: Term,
 }
 
 impl Planned {
@@ -153,7 +156,7 @@ impl Planned {
         let hook = self.has_hook.then(|| TxOut { value: HOOK, script_pubkey: hook_script() });
         Transaction {
             version: Version(self.version.into()),
-            lock_time: LockTime::ZERO,
+            lock_time: LockTime::from_consensus(self.term.0.try_into().expect("each cut takes a vote")),
             input: self.inputs.iter().map(input).collect(),
             output: payments.chain(change).chain(hook).collect(),
         }

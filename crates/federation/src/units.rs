@@ -49,6 +49,8 @@ number! {
     KeyId;
     /// The height of a block of the log. Position 0 is genesis.
     Position;
+    /// How many cuts the log has had.
+    Term;
     /// The height of a block of the ledger.
     Height;
     /// A withdrawal's place in acceptance order, from 0.

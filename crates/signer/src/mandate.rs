@@ -56,7 +56,7 @@ impl Mandate {
     /// moves no coin, and waits for nothing.
     pub fn signers(&self, state: &State, confirmed: PlanNumber) -> impl Fn(&Key) -> bool {
         let unconfirmed = self.planned.as_ref().filter(|planned| planned.number >= confirmed);
-        let confirms = unconfirmed.map(|planned| state.confirms_by_signing(planned.signer));
+        let confirms = unconfirmed.map(|planned| state.confirms_by_signing(planned.signer, planned.term));
         move |identity| confirms.as_ref().is_none_or(|confirms| confirms(identity))
     }
 

@@ -63,6 +63,7 @@ impl State {
             vbytes,
             planned_at: self.uptime,
             planned_tip: self.tip().max(self.settled_height()),
+            term: self.term(),
         };
         planned.txid = planned.unsigned().compute_txid();
         let transaction = Arc::new(planned);

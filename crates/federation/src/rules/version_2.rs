@@ -133,6 +133,8 @@ struct State {
     _risks: [u64; 4],
     highs: Highs,
     priced_at: Option<(FeeRate, Uptime)>,
+    #[serde(skip_deserializing)]
+    last_cut: crate::cut::LastCut,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -244,6 +246,8 @@ struct Planned {
     fee: Amount,
     vbytes: u64,
     planned_at: (Uptime, Height),
+    #[serde(skip_deserializing)]
+    term: crate::Term,
 }
 
 #[derive(Serialize, Deserialize)]

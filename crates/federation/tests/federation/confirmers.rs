@@ -19,7 +19,7 @@ impl World {
     }
 
     fn may_sign_at_once(&self, epoch: u64) -> Vec<usize> {
-        let may_sign = self.state.confirms_by_signing(Epoch(epoch));
+        let may_sign = self.state.confirms_by_signing(Epoch(epoch), self.state.term());
         (0..self.members.len()).filter(|member| may_sign(&self.members[*member].card.identity)).collect()
     }
 }

@@ -82,6 +82,7 @@ mod tests {
             destination_key: Default::default(),
             part: None,
             has_hook: true,
+            term: federation::Term(0),
             change: Vec::new(),
             fee: Amount::ZERO,
             vbytes: 0,

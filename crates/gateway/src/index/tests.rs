@@ -32,6 +32,7 @@ fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
         payments: sequences.map(payment).collect(),
         part: None,
         has_hook: true,
+        term: federation::Term(0),
         destination: Epoch(0),
         destination_key: Key::default(),
         change: Vec::new(),

@@ -55,10 +55,11 @@ impl Polls {
     pub fn follow(&mut self, step: &Step) {
         let (state, vault) = (step.state, step.state.vault());
         let unconfirmed = vault.flights_from(step.confirmed.below);
-        let epochs: BTreeSet<_> = unconfirmed.map(|flight| flight.planned.signer).collect();
+        let kinds: BTreeSet<_> = unconfirmed.map(|it| (it.planned.signer, it.planned.term)).collect();
         self.restricted.clear();
-        for record in epochs.into_iter().filter_map(|epoch| state.epoch(epoch)) {
-            let (committee, may_sign) = (&record.committee, state.confirms_by_signing(record.epoch));
+        for (record, term) in kinds.into_iter().filter_map(|(epoch, term)| Some((state.epoch(epoch)?, term)))
+        {
+            let (committee, may_sign) = (&record.committee, state.confirms_by_signing(record.epoch, term));
             if !committee.members.iter().all(|card| may_sign(&card.identity)) {
                 let holds_us_up = committee.member(&step.me).is_some() && !may_sign(&step.me);
                 self.restricted.push((record.ceremony, holds_us_up));
