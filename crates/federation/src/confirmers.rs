@@ -72,7 +72,7 @@ impl State {
         let awaited = own.filter(|it| !self.is_relieved(it)).filter_map(|it| self.epoch(it.epoch + 1));
         let reported = self.reported_in_term(identity);
         awaited
-            .map(|next| next.activated_at.max(self.last_cut.position))
+            .map(|next| next.activated_at.max(self.term_start()))
             .next_back()
             .filter(|it| reported < Some(*it))
     }
@@ -97,7 +97,7 @@ impl State {
     }
 
     fn reported_in_term(&self, identity: &Key) -> Option<Position> {
-        self.heard(identity).map(|heard| heard.report.position).filter(|it| *it >= self.last_cut.position)
+        self.heard(identity).map(|heard| heard.report.position).filter(|it| *it >= self.term_start())
     }
 }
 

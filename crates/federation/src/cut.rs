@@ -121,8 +121,7 @@ pub enum BadCut {
 pub(crate) struct LastCut {
     /// The term that it began.
     term: Term,
-    /// The cut block, or 0. Whoever speaks of this block or a later one speaks in the current term.
-    pub(crate) position: Position,
+    position: Position,
     /// The unretired epochs that were relieved before it.
     pub(crate) relieved: Vec<Epoch>,
 }
@@ -211,6 +210,11 @@ impl State {
     /// How many cuts the log has had, up to and including the last block.
     pub fn term(&self) -> Term {
         self.last_cut.term
+    }
+
+    /// The last cut block, or 0. An anchor or a report on this log is of the current term if it is at or after that.
+    pub fn term_start(&self) -> Position {
+        self.last_cut.position
     }
 
     /// The cut after the last block, which has this hash. It keeps the replicas and the rules, for a proposer to edit.
