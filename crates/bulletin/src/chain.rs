@@ -102,6 +102,12 @@ impl Chain {
         self.height
     }
 
+    /// Goes on after the next block, whatever that is.
+    pub fn pass_over_one(&mut self) {
+        self.height += 1;
+        self.hashes.clear();
+    }
+
     /// Adds the next record to those that wait.
     pub fn push(&mut self, record: Record) -> Result<(), Rejected> {
         let previous = self.waiting.last();

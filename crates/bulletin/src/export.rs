@@ -2,9 +2,9 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
     ops::RangeInclusive,
-    path::Path,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -62,8 +62,7 @@ pub async fn write(
     let (first, last) = check_range(*heights.start(), *heights.end())?;
     let partial = path.with_added_extension("partial");
     let mut file = BufWriter::new(tokio::fs::File::create(&partial).await?);
-    let header = [MAGIC.as_slice(), &cluster.namespace, &first.to_be_bytes(), &last.to_be_bytes()];
-    file.write_all(&header.concat()).await?;
+    file.write_all(&Header { namespace: cluster.namespace, heights }.to_bytes()).await?;
 
     let mut reader = Reader::start(cluster.clone(), first - 1, None, Scrutiny::EveryCertificate);
     loop {
@@ -95,14 +94,47 @@ fn check_range(first: u64, last: u64) -> Result<(u64, u64), Error> {
         .ok_or(Error::Header("not a range of heights from 1 up"))
 }
 
+/// An export that lies somewhere in a file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// The file.
+    pub path: PathBuf,
+    /// Where the export begins.
+    pub offset: u64,
+    /// Its length, or more if it ends the file.
+    pub bytes: u64,
+}
+
+impl Part {
+    /// All of a file.
+    pub fn whole(path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into(), offset: 0, bytes: u64::MAX }
+    }
+
+    /// Its bytes.
+    pub fn open(&self) -> io::Result<impl BufRead + use<>> {
+        let mut file = File::open(&self.path)?;
+        file.seek(SeekFrom::Start(self.offset))?;
+        Ok(BufReader::new(file.take(self.bytes)))
+    }
+}
+
 /// What an export begins with.
+#[derive(Debug)]
 pub struct Header {
     /// The bulletin that it is of.
     pub namespace: Hash,
-    heights: RangeInclusive<u64>,
+    /// Its blocks. Later ones may follow, to bring the last one's certificate.
+    pub heights: RangeInclusive<u64>,
 }
 
 impl Header {
+    /// As in a file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let (first, last) = (self.heights.start().to_be_bytes(), self.heights.end().to_be_bytes());
+        [MAGIC.as_slice(), &self.namespace, &first, &last].concat()
+    }
+
     /// Reads a header, and no more.
     pub fn read(input: &mut impl BufRead) -> Result<Self, Error> {
         const NOT_AN_EXPORT: Error = Error::Header("not a bulletin export");
@@ -144,6 +176,25 @@ impl<R: BufRead> Blocks<R> {
         let parent = (*heights.start() == 1).then(|| RawBlock::genesis_hash(&namespace));
         let chain = Chain::new(Verifier::new(cluster)?, heights.start() - 1, parent);
         Ok(Self { input, heights, chain, verified: Vec::new().into_iter(), is_alone: false, ended: false })
+    }
+
+    /// Passes over the blocks up to this height without a check. It must come before any is read.
+    pub fn pass_over(&mut self, height: u64) -> io::Result<()> {
+        while self.chain.height() < height.min(*self.heights.end()) {
+            read_record(&mut self.input)?;
+            self.chain.pass_over_one();
+        }
+        Ok(())
+    }
+
+    /// Its verified records, with those that prove the last block, up to the first fault.
+    pub(crate) fn records(mut self) -> impl Iterator<Item = Record> {
+        std::iter::from_fn(move || {
+            while self.verified.len() == 0 && !self.ended {
+                self.advance().ok()?;
+            }
+            self.verified.next()
+        })
     }
 
     /// Reads up to the next certificate, or makes sure that the file ends where it should.

@@ -19,7 +19,7 @@ pub struct Args {
 pub fn run(Args { config }: Args, node: fn(&Path) -> Result<()>) -> Result<()> {
     service::harden();
     service::logging::init();
-    node(&config).map_err(|error| crate::release::hand_over(error, &[]))
+    node(&config).map_err(|error| crate::release::hand_over(crate::release::take_a_cut(error), &[]))
 }
 
 /// The replica has threads of its own. This runtime serves its follower, its probes and its snapshots.

@@ -78,14 +78,26 @@ pub(crate) fn start_anew() {
     if last.is_some_and(|last| now.abs_diff(last) < LEAST_RUN_MS) {
         return;
     }
+    eprintln!("cannot start anew: {}", the_same_again().env(STARTED_ANEW_AT, now.to_string()).exec());
+}
+
+/// If the error is that a cut has come, starts anew, so that nothing in memory is left of a dropped branch.
+pub(crate) fn take_a_cut(error: anyhow::Error) -> anyhow::Error {
+    if !error.chain().any(|cause| cause.is::<follower::cut::Arrival>()) {
+        return error;
+    }
+    error.context(format!("cannot start anew: {}", the_same_again().exec()))
+}
+
+fn the_same_again() -> Command {
     let mut arguments = env::args_os();
     let name = arguments.next().unwrap_or_default();
     let mut command =
         Command::new(env::current_exe().ok().filter(|it| it.exists()).unwrap_or(name.clone().into()));
     // A rebuild may have to pass through the earlier releases again.
-    command.arg0(name).args(arguments).env(STARTED_ANEW_AT, now.to_string()).env_remove(WENT_BACK_TO);
+    command.arg0(name).args(arguments).env_remove(WENT_BACK_TO);
     eprintln!("starting anew");
-    eprintln!("cannot start anew: {}", command.exec());
+    command
 }
 
 fn started_as() -> OsString {

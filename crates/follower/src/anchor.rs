@@ -1,4 +1,5 @@
-//! A signer's **anchor** is the last block whose record it has synced. It only ever moves to a descendant.
+//! A signer's **anchor** is the last block whose record it has synced. It only ever moves to a descendant, or to the
+//! [cut](crate::cut) that ends its term.
 //!
 //! So a sound member vouches for one branch, whatever the replicas do, and two branches cannot both be
 //! [confirmed](crate::tally) or both spend a coin. [`Guard`] decides, and does no I/O.
@@ -9,7 +10,7 @@ use bulletin::{Fork, Hash};
 use federation::Position;
 use sha2::{Digest, Sha256};
 
-use crate::Error;
+use crate::{Error, Federation};
 
 /// A block of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +64,16 @@ impl Guard {
             _ => Ok(Step::Record(*self.anchor.insert(block))),
         }
     }
+}
+
+/// A signer's anchor, given that of its records. A cut that it has taken is on its disk too, and ends its word on all blocks before it.
+pub(crate) fn newest(
+    federation: &Federation,
+    data_dir: &Path,
+    recorded: Option<Anchor>,
+) -> Result<Option<Anchor>, Error> {
+    let all = [recorded, inherited(data_dir)?, federation.last_cut_block()];
+    Ok(all.into_iter().flatten().max_by_key(|anchor| anchor.position))
 }
 
 /// Where the release of version 2 of the rules keeps the anchor: in two slots, each a position, a hash and their SHA-256.

@@ -3,9 +3,9 @@
 use std::{fmt::Display, io, path::PathBuf};
 
 use bulletin::Fork;
-use federation::{Checkpoint, Digest, Position, rules::OtherRules, state::BadSnapshot};
+use federation::{Checkpoint, Digest, Position, cut::BadCut, rules::OtherRules, state::BadSnapshot};
 
-use crate::Doubt;
+use crate::{Doubt, cut::Arrival};
 
 /// Every one of these ends the node.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +63,20 @@ pub enum Error {
     OldBookmark { url: String, volume: u64 },
     #[error("the archive is not known to be complete, although {saved} more volumes were saved:\n  {}", problems.join("\n  "))]
     Incomplete { saved: usize, problems: Vec<String> },
+    #[error("this node must start anew")]
+    Cut(#[from] Arrival),
+    #[error(
+        "this log has a cut, and {} is missing, refused, or of another cut. Put the right file there. A node that has taken the \
+         wrong cut needs an empty data folder",
+        .0.display()
+    )]
+    NoCutFile(PathBuf),
+    #[error(
+        "no snapshot here leads to block {0} of the cut's branch: the blocks between are not in the records, the cut's file or the archive"
+    )]
+    NoWayTo(Position),
+    #[error("{}: {bad}", file.display())]
+    BadCut { file: PathBuf, bad: BadCut },
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("the follower has stopped")]

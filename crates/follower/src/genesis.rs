@@ -12,7 +12,11 @@ use std::{
 use federation::{Genesis, Key, State, Volume, accounts::Accounts, genesis::BadGenesis};
 use tokio::sync::watch;
 
-use crate::{Error, Recovery, moved::Moved};
+use crate::{
+    Error, Recovery,
+    cut::{self, file::CutFile},
+    moved::Moved,
+};
 
 /// How long a command waits for a sign of life from the bulletin. A node waits for ever.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
@@ -40,6 +44,8 @@ pub struct Federation {
     pub(crate) peer_addresses: Moved,
     /// Folders of snapshots that stand in for bookmarks, each with the signer, if any, that must have made them.
     pub(crate) borrowed: Vec<(PathBuf, Option<Key>)>,
+    /// The cuts that it takes, oldest first.
+    pub(crate) cuts: Vec<Arc<CutFile>>,
     path: PathBuf,
 }
 
@@ -52,7 +58,7 @@ impl Federation {
             BadGenesis::Rules(rules) => Error::file(path, rules),
             error => Error::file(path, format!("not a genesis file: {error}")),
         })?;
-        let federation = Self {
+        let mut federation = Self {
             volumes: watch::Sender::new(vec![Arc::new(Volume::first(&genesis))]),
             genesis: Arc::new(genesis),
             recovery: None,
@@ -60,9 +66,12 @@ impl Federation {
             client_addresses: Moved::default(),
             peer_addresses: Moved::default(),
             borrowed: Vec::new(),
+            cuts: Vec::new(),
             path: path.into(),
         };
         federation.cluster().validate().map_err(|error| Error::file(path, error))?;
+        // A node must start beside a bad file. Whoever follows the log reads it again, and tells of the fault.
+        let _ = federation.read_cut_files();
         Ok(federation)
     }
 
@@ -78,6 +87,7 @@ impl Federation {
         // Only a first start asks, so that nothing the replicas say can stop a node from coming back.
         if !mark.exists() {
             self.check_replicas().await?;
+            cut::adopt::note_all(self, data_dir)?;
         }
         File::create(mark).map(drop).map_err(|error| Error::file(data_dir, error))
     }
@@ -101,7 +111,7 @@ impl Federation {
     /// Fails if the replicas say that they serve another federation. It does not wait for those that are down.
     pub async fn check_replicas(&self) -> Result<(), Error> {
         // Replicas say the same of a volume that they have pruned.
-        let needs_them = !self.has_archive() && self.starting_files()?.is_empty();
+        let needs_them = !self.has_archive() && self.cuts.is_empty() && self.starting_files()?.is_empty();
         if needs_them && self.cluster().is_foreign().await {
             Err(Error::Foreign(self.genesis.id))
         } else {

@@ -32,6 +32,11 @@ impl Run {
         self.entries >= RUN_ENTRIES || self.blocks.len() >= RUN_BLOCKS
     }
 
+    /// One block with its entries, less the junk.
+    pub fn open_one(block: Block, federation: &Digest) -> (Block, Vec<Entry>) {
+        Self { blocks: vec![block], entries: 0 }.open(federation).remove(0)
+    }
+
     /// Each block with its entries, less the junk.
     pub fn open(self, federation: &Digest) -> Vec<(Block, Vec<Entry>)> {
         let all: Vec<&[u8]> =

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bulletin::{Fork, Hash};
-use federation::{Position, State};
+use federation::{Position, State, Term};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -35,6 +35,14 @@ pub enum Doubt {
     FromTheFuture { position: Position },
     #[error("a block counts once {needed} members have it on disk, and only {answered} answer")]
     TooFew { answered: usize, needed: usize },
+    #[error("its operator has stopped this signer for a cut, and it waits for the file cut-{0}")]
+    Stopped(Term),
+    #[error(
+        "a replica says that the log has been cut; get the file cut-{0} from the custodians, and install it"
+    )]
+    NoCutFile(Term),
+    #[error("this node refuses the file cut-{0}, and its own log messages say why")]
+    RefusedCut(Term),
 }
 
 /// How far a [`Follower`](crate::Follower) is, for other tasks to ask.
@@ -76,6 +84,8 @@ pub(crate) struct Known {
     pub unproven: Option<(usize, usize)>,
     /// Why the follower's thread applies nothing.
     pub stuck: Option<Doubt>,
+    pub refused_cut: Option<Doubt>,
+    pub missed_cut: Option<Doubt>,
     pub has_stopped: bool,
 }
 
@@ -94,6 +104,8 @@ impl Shared {
             calls: 0,
             unproven: None,
             stuck: None,
+            refused_cut: None,
+            missed_cut: None,
             has_stopped: false,
         };
         let (proven, leave_for, news) = Default::default();
@@ -217,7 +229,12 @@ impl Progress {
             let (answered, needed) = known.tally.shortfall(now() - POLL_LIFETIME.as_nanos() as u64)?;
             Some(Doubt::TooFew { answered, needed })
         };
-        known.stuck.or(fork.map(|(fork, _)| Doubt::Forked(fork))).or_else(too_few)
+        known
+            .refused_cut
+            .or(known.missed_cut)
+            .or(known.stuck)
+            .or(fork.map(|(fork, _)| Doubt::Forked(fork)))
+            .or_else(too_few)
     }
 
     /// Why [`Self::present`] has not returned.

@@ -1,6 +1,6 @@
 //! The log's blocks by position, across volumes.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use bulletin::{AtFork, Block, Fork, Hash, Record};
 use federation::{Position, State, Volume};
@@ -13,8 +13,9 @@ use crate::{Error, Federation, archive::Archived, snapshots::Snapshot};
 pub struct Reader {
     federation: Federation,
     volume: Arc<Volume>,
-    /// That of the last block given.
+    /// Those of the last block given.
     position: Position,
+    hash: Hash,
     blocks: bulletin::Reader,
     /// It takes the place of `blocks`, if the archive has this volume.
     archived: Option<Archived>,
@@ -38,6 +39,8 @@ pub(crate) struct Manner {
 #[derive(Clone, Debug)]
 pub(crate) struct Sight {
     base: Position,
+    /// The last cut block. The replicas before it may go on, and their heads say nothing.
+    cut: Position,
     current: bulletin::Progress,
     /// It vouches for two more seconds, so a change of volume does not make a node turn requests away.
     previous: Option<bulletin::Progress>,
@@ -46,8 +49,8 @@ pub(crate) struct Sight {
 impl Sight {
     /// Whether a log that has come this far has all that the replicas had a moment ago. That proves nothing.
     pub fn has_the_heads(&self, position: Position) -> bool {
-        position >= self.base && self.current.has_the_heads(position.since(self.base))
-            || self.previous.iter().any(|previous| previous.is_caught_up())
+        let has_them = position >= self.base && self.current.has_the_heads(position.since(self.base));
+        self.base >= self.cut && (has_them || self.previous.iter().any(|previous| previous.is_caught_up()))
     }
 
     /// Whether the reader has them, and the replicas say that the log grows.
@@ -93,11 +96,22 @@ impl Reader {
     ) -> Self {
         let volume = Arc::clone(volume);
         let blocks = open(federation, &volume, after, manner, None);
+        let cut = federation.last_cut_block().map_or(Position(0), |block| block.position);
         let sight =
-            watch::Sender::new(Sight { base: volume.base, current: blocks.progress(), previous: None });
+            watch::Sender::new(Sight { base: volume.base, cut, current: blocks.progress(), previous: None });
         let (federation, runtime) = (federation.clone(), Handle::current());
         let archived = federation.read_archived(&volume, after.0, Some(after.1));
-        Self { federation, volume, position: after.0, blocks, archived, sight, manner, runtime }
+        Self {
+            federation,
+            volume,
+            position: after.0,
+            hash: after.1,
+            blocks,
+            archived,
+            sight,
+            manner,
+            runtime,
+        }
     }
 
     /// A second reader like this one.
@@ -109,13 +123,11 @@ impl Reader {
     /// Goes on after this block instead, and tries the `favoured` replica first.
     pub(crate) fn go_to(&mut self, Snapshot { state, hash }: &Snapshot, favoured: Option<usize>) {
         let _inside = self.runtime.enter();
-        (self.volume, self.position) = (Arc::clone(state.volume()), state.position());
+        (self.volume, self.position, self.hash) = (Arc::clone(state.volume()), state.position(), *hash);
         self.blocks = open(&self.federation, &self.volume, (self.position, *hash), self.manner, favoured);
         self.archived = self.federation.read_archived(&self.volume, self.position, Some(*hash));
-        self.sight.send_replace(Sight {
-            base: self.volume.base,
-            current: self.blocks.progress(),
-            previous: None,
+        self.sight.send_modify(|sight| {
+            (sight.base, sight.current, sight.previous) = (self.volume.base, self.blocks.progress(), None);
         });
     }
 
@@ -125,7 +137,7 @@ impl Reader {
         Ok(self.next_with_record().await?.0)
     }
 
-    /// The same, with its record unless it comes from the archive.
+    /// The same, with its record unless it comes from a file.
     pub(crate) async fn next_with_record(&mut self) -> Result<(Block, Option<Record>), Error> {
         self.volume.rules.check()?;
         self.next_under_any_rules().await
@@ -133,6 +145,18 @@ impl Reader {
 
     /// The same, for a caller that applies nothing.
     pub(crate) async fn next_under_any_rules(&mut self) -> Result<(Block, Option<Record>), Error> {
+        if let Some(file) =
+            self.federation.cut_of(&self.volume).filter(|it| it.cut().position <= self.position)
+        {
+            let block = file.block(&self.federation.genesis.id);
+            if self.hash == block.hash {
+                // The caller reads ahead, and has yet to find that the volume has ended.
+                return pending().await;
+            }
+            file.last_kept().check(self.hash)?;
+            (self.position, self.hash) = (Position(block.height), block.hash);
+            return Ok((block, None));
+        }
         let base = self.volume.base.0;
         let (block, record) = match &mut self.archived {
             Some(archived) => (archived.next().await?, None),
@@ -145,7 +169,7 @@ impl Reader {
                 (record.to_block(), Some(record))
             }
         };
-        self.position = Position(base + block.height);
+        (self.position, self.hash) = (Position(base + block.height), block.hash);
         Ok((Block { height: self.position.0, ..block }, record))
     }
 
@@ -159,10 +183,11 @@ impl Reader {
         let _inside = self.runtime.enter();
         self.blocks = open(&self.federation, volume, (volume.base, volume.parent.0), self.manner, None);
         self.archived = self.federation.read_archived(volume, volume.base, None);
-        (self.volume, self.position) = (Arc::clone(volume), volume.base);
+        (self.volume, self.position, self.hash) = (Arc::clone(volume), volume.base, volume.parent.0);
         self.sight.send_modify(|sight| {
             sight.base = volume.base;
-            sight.previous = Some(std::mem::replace(&mut sight.current, self.blocks.progress()));
+            let previous = std::mem::replace(&mut sight.current, self.blocks.progress());
+            sight.previous = Some(previous).filter(|_| sight.base > sight.cut);
         });
         true
     }

@@ -5,6 +5,9 @@
 //!
 //! A poll is **fresh** once a quorum has answered it with anchors in this log. One of those has every block that was confirmed
 //! before the poll began, and so has this log.
+//!
+//! A quorum is of one term, or those who have left a branch for a [cut](crate::cut) could count on both. An anchor's hash fixes its
+//! term, so the tally starts afresh at a cut, and knows no block before it.
 
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
@@ -63,6 +66,12 @@ impl Tally {
     pub fn extend(&mut self, state: Arc<State>, hash: Hash) {
         let position = state.position();
         assert_eq!(position, self.state.position() + 1, "a log has no gaps");
+        if state.term() != self.state.term() {
+            self.hashes.clear();
+            for standing in self.members.values_mut() {
+                *standing = Standing { ahead: std::mem::take(&mut standing.ahead), ..Standing::default() };
+            }
+        }
         self.state = state;
         self.hashes.push_front(hash);
         self.hashes.truncate(REMEMBERED_HASHES);

@@ -108,6 +108,9 @@ impl Federation {
     pub(crate) async fn hash_at(&self, position: Position) -> Result<Hash, Error> {
         let volumes = self.volumes();
         let volume = volumes.iter().rfind(|volume| volume.base < position).unwrap_or(&volumes[0]);
+        if let Some(cut) = self.cut_of(volume).filter(|cut| cut.cut().position < position) {
+            return Ok(cut.anchor(&self.genesis.id).hash);
+        }
         let before = position.0.checked_sub(1).map(Position);
         if let Some(mut archived) = before.and_then(|before| self.read_archived(volume, before, None)) {
             return Ok(archived.next().await?.hash);

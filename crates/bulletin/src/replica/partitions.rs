@@ -40,6 +40,24 @@ pub(super) fn finish_forgetting(folder: &Path, number: u64) -> io::Result<()> {
     service::sync_folder(folder)
 }
 
+/// Deletes all that a data folder has of this volume and the later ones. If it is cut short, it must be repeated before a start.
+pub(super) fn forget_from(data_dir: &Path, first: u64) -> io::Result<()> {
+    for (folder, prefix) in [(data_dir.join("engine"), ""), (data_dir.into(), "log-")] {
+        if !folder.try_exists()? {
+            continue;
+        }
+        for entry in fs::read_dir(&folder)? {
+            let path = entry?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix(prefix));
+            if name.and_then(|name| name.split('-').next()?.parse().ok()) >= Some(first) {
+                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+            }
+        }
+        service::sync_folder(folder)?;
+    }
+    Ok(())
+}
+
 /// An empty file, which exists for as long as the volume's partitions are being deleted.
 fn mark(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number}-forgotten"))

@@ -29,7 +29,9 @@ pub use self::{
     failure::Failure,
     testimony::{Claim, Testimony},
 };
-use crate::{EpochView, Error, Federation, Present, Reader, drafts::Drafts, genesis::patiently, open::Run};
+use crate::{
+    EpochView, Error, Federation, Present, Reader, cut, drafts::Drafts, genesis::patiently, open::Run,
+};
 
 const NOT_PROGRESS: &str =
     "it is damaged, or is not the progress of an audit of this federation under this release";
@@ -220,7 +222,7 @@ fn read_live(
             next = if run.is_full() || reader.is_caught_up() { None } else { reader.next().now_or_never() };
         }
         let caught_up = reader.is_caught_up();
-        apply(auditor, run)?;
+        apply(federation, auditor, run)?;
         match next {
             // Whatever was read beyond a volume's end is void.
             _ if reader.turn_to(auditor.state().volume()) => {}
@@ -271,7 +273,20 @@ fn read_file(federation: &Federation, path: &Path, auditor: &mut Auditor) -> Res
             }
             Err(other) => Err(Failure::at(next, other)),
         });
-        read_part(auditor, volume.number, blocks)?;
+        read_part(federation, auditor, volume.number, blocks)?;
+        // The archive's files leave the cuts out.
+        while let Some(file) =
+            federation.cut_of(auditor.state().volume()).filter(|it| it.last_kept().hash == auditor.hash())
+        {
+            let block = file.block(&federation.genesis.id);
+            auditor.apply_with(&block, &[], |state| federation.apply(state, &block, &[]))?;
+        }
+        let next = auditor.state().position().0 + 1;
+        while let Some(exported) = cut::read_exported(&mut input).map_err(|error| Failure::at(next, error))? {
+            if federation.cuts.iter().all(|file| *file.cut() != exported.cut) {
+                return Err(Error::NoCutFile(federation.cut_path(exported.cut.term + 1)).into());
+            }
+        }
         if input.fill_buf().map_err(unreadable)?.is_empty() {
             return Ok(());
         }
@@ -280,6 +295,7 @@ fn read_file(federation: &Federation, path: &Path, auditor: &mut Auditor) -> Res
 
 /// Applies every block before the first bad one, since one of those may fail first.
 fn read_part(
+    federation: &Federation,
     auditor: &mut Auditor,
     volume: u64,
     mut blocks: impl Iterator<Item = Result<Block, Failure>>,
@@ -298,7 +314,7 @@ fn read_part(
                 last => end = Some(last.map(drop)),
             }
         }
-        apply(auditor, run)?;
+        apply(federation, auditor, run)?;
         if let Some(end) = end {
             return end;
         }
@@ -315,11 +331,11 @@ fn hash_at(position: u64, base: u64, block: &Block) -> Option<bulletin::Hash> {
 }
 
 /// Applies blocks up to the end of their volume.
-fn apply(auditor: &mut Auditor, run: Run) -> Result<(), Failure> {
+fn apply(federation: &Federation, auditor: &mut Auditor, run: Run) -> Result<(), Failure> {
     let volume = auditor.state().volume().number;
     for (block, entries) in run.open(auditor.state().id()) {
         if auditor.state().volume().number == volume {
-            auditor.apply(&block, &entries)?;
+            auditor.apply_with(&block, &entries, |state| federation.apply(state, &block, &entries))?;
         }
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! What a signer does for its records in the background: it fills their gaps, drops old volumes, and gives replicas what they have lost.
 
-use std::{convert::Infallible, fs, io::Write, thread, time::Duration};
+use std::{convert::Infallible, fs, io::Write, ops::RangeInclusive, thread, time::Duration};
 
 use bulletin::{Hash, Record};
 use federation::{RULES, Volume};
@@ -10,7 +10,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Batch, Records, create_file};
+use super::{Batch, Records, Segment, create_file};
 use crate::{Error, Federation, Progress, anchor::Anchor, reader::Sight, snapshots::blocking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -24,6 +24,10 @@ const WRITE_BYTES: usize = 256 << 10;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
 /// Between tries to fetch what no replica has delivered. Its volume may have been pruned.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
+/// All records are read this often, to find rot before a cut needs them.
+const CHECK_EVERY: Duration = Duration::from_secs(6 * 3_600);
+/// The pause after each segment, which leaves the disk to the live log.
+const CHECK_PAUSE: Duration = Duration::from_secs(2);
 
 /// Whenever the log is not seen to grow, shows the replicas of both volumes what this signer has, and hands over what they lack.
 pub(crate) async fn resupply(
@@ -74,12 +78,12 @@ pub(crate) async fn keep_whole(federation: Federation, records: Records, progres
         let tend = async {
             loop {
                 match tend(&federation, &records, &progress, &volume).await {
-                    Ok(()) => return pending().await,
+                    Ok(()) => _ = timeout(CHECK_EVERY, records.damage.notified()).await,
                     Err(error) => {
-                        tracing::warn!(%error, "this signer's records of the last two volumes are not whole")
+                        tracing::warn!(%error, "this signer's records of the last two volumes are not whole");
+                        sleep(RETRY_AFTER).await;
                     }
                 }
-                sleep(RETRY_AFTER).await;
             }
         };
         tokio::select! {
@@ -111,10 +115,28 @@ async fn tend(
     for volume in
         volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it).filter(is_kept)
     {
-        let end =
-            volumes.get(volume.number as usize + 1).map(|next| (next.base.since(volume.base), next.parent.0));
+        let (end, number) = (federation.ordered_end(volume), volume.number);
+        for Segment { first, last, .. } in records.newest_first(number)? {
+            let own = records.clone();
+            for mut hole in
+                blocking(move || Ok(holes(&own, number, first..=last.unwrap_or(u64::MAX), end))).await?
+            {
+                tracing::warn!(
+                    volume = number,
+                    hole.first,
+                    hole.last,
+                    "these records have rotted; fetching them again"
+                );
+                while hole.first <= hole.last {
+                    hole = fetch(federation, records, volume, hole).await?;
+                }
+            }
+            if last.is_some() {
+                sleep(CHECK_PAUSE).await;
+            }
+        }
         loop {
-            let (own, number) = (records.clone(), volume.number);
+            let own = records.clone();
             let Some(gap) = blocking(move || last_gap(&own, number, end)).await? else { break };
             fetch(federation, records, volume, gap).await?;
         }
@@ -131,10 +153,33 @@ struct Gap {
     is_the_end: bool,
 }
 
-/// `end` is the last height and hash of a volume that has ended.
+/// What cannot be read of the heights that a segment is named for.
+fn holes(records: &Records, volume: u64, heights: RangeInclusive<u64>, end: Option<(u64, Hash)>) -> Vec<Gap> {
+    let (mut holes, mut first) = (Vec::new(), *heights.start());
+    for child in records.all_from(volume, first) {
+        if child.height() > first {
+            holes.push(Gap {
+                first,
+                last: child.height() - 1,
+                last_hash: child.to_block().parent,
+                is_the_end: false,
+            });
+        }
+        first = child.height() + 1;
+        if !heights.contains(&first) {
+            return holes;
+        }
+    }
+    let rest = end.filter(|(last, _)| first <= *last);
+    holes.extend(rest.map(|(last, last_hash)| Gap { first, last, last_hash, is_the_end: true }));
+    holes
+}
+
+/// The last gap between segments. `end` is the last height and hash of a volume that has ended.
 fn last_gap(records: &Records, volume: u64, end: Option<(u64, Hash)>) -> Result<Option<Gap>, Error> {
     let segments = records.segments(volume)?;
-    let after = |count: usize| segments[..count].last().map_or(Some(0), |it| it.last).map(|last| last + 1);
+    let after =
+        |count: usize| segments[..count].iter().try_fold(1, |after, it| Some((it.last? + 1).max(after)));
     if let (Some(first), Some((last, last_hash))) = (after(segments.len()), end)
         && first <= last
     {
@@ -150,7 +195,8 @@ fn last_gap(records: &Records, volume: u64, end: Option<(u64, Hash)>) -> Result<
 }
 
 /// Fetches the last piece of a gap, no faster than the log may grow, so that the live feed keeps its part of the replica's ration.
-async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap: Gap) -> Result<(), Error> {
+/// It gives what is left of the gap.
+async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap: Gap) -> Result<Gap, Error> {
     let (cluster, first) =
         (federation.cluster_of(volume), gap.first.max(gap.last.saturating_sub(PIECE_BLOCKS - 1)));
     let (bytes_per_s, draft) =
@@ -168,10 +214,12 @@ async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap:
     let read = async move {
         let (mut reader, mut unwritten, mut bytes) =
             (bulletin::Reader::from_height(cluster, first), Vec::new(), 0);
+        let mut parent = None;
         loop {
             let next = timeout(FETCH_TIMEOUT, reader.next_record()).await;
             let record =
                 next.map_err(|_| Error::Withheld(volume.number, reader.progress().height() + 1))??;
+            let parent = *parent.get_or_insert_with(|| record.to_block().parent);
             if record.height() == gap.last {
                 Anchor { position: volume.base + gap.last, hash: gap.last_hash }
                     .check(record.to_block().hash)?;
@@ -184,16 +232,16 @@ async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap:
                 sleep(Duration::from_secs(std::mem::take(&mut bytes) as u64) / bytes_per_s).await;
             }
             if is_done {
-                return Ok::<_, Error>(record);
+                return Ok::<_, Error>((record, parent));
             }
         }
     };
     let (written, last) = join(write, read).await;
-    let last = written.and(last)?;
+    let (last, last_hash) = written.and(last)?;
     let path = records.closed_path(volume.number, first, last.height());
     fs::rename(&draft, path).map_err(|error| Error::file(draft, error))?;
     if gap.is_the_end {
         records.note(volume.number, &last);
     }
-    Ok(())
+    Ok(Gap { first: gap.first, last: first - 1, last_hash, is_the_end: false })
 }

@@ -2,7 +2,7 @@
 //! [anchor](crate::anchor).
 //!
 //! `records/VOLUME/` holds **segments**, each a run of consecutive blocks. One that is closed is named `FIRST-LAST`, by their heights,
-//! and the one that grows is named `FIRST`.
+//! and the one that grows is named `FIRST`. Blocks that have rotted are fetched again into a segment of their own, so segments may overlap.
 
 mod batch;
 mod duties;
@@ -17,6 +17,7 @@ use std::{
 
 use bulletin::{Certified, Record};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 pub use self::batch::Batch;
 pub(crate) use self::duties::{keep_whole, resupply};
@@ -32,6 +33,8 @@ pub(crate) struct Records {
     folder: PathBuf,
     /// The newest certificate in each volume.
     newest: Arc<Mutex<BTreeMap<u64, Certified>>>,
+    /// Rings when a reader has met a hole.
+    damage: Arc<Notify>,
 }
 
 struct Segment {
@@ -45,7 +48,6 @@ struct Segment {
 pub(crate) struct Appender {
     records: Records,
     open: Option<Open>,
-    /// A follower's thread outlives it by a moment, and the next follower must not write beside that.
     _lock: File,
 }
 
@@ -66,6 +68,11 @@ struct Contents {
 }
 
 impl Records {
+    /// Those in this data folder, if any.
+    pub fn at(data_dir: &Path) -> Self {
+        Self { folder: data_dir.join(FOLDER), newest: Arc::default(), damage: Arc::default() }
+    }
+
     fn volume_folder(&self, volume: u64) -> PathBuf {
         self.folder.join(volume.to_string())
     }
@@ -100,14 +107,104 @@ impl Records {
 
     /// A volume's records from this height on, up to the first that is missing or cannot be read. It blocks.
     pub fn read(&self, volume: u64, from: u64) -> impl Iterator<Item = Record> + use<> {
-        let segments = self.segments(volume).unwrap_or_default().into_iter();
-        let records =
-            segments.filter(move |it| it.last.is_none_or(|last| last >= from)).flat_map(|segment| {
-                let bytes = fs::read(segment.path).unwrap_or_default();
-                Batch::all(&bytes).flat_map(|batch| batch.records()).collect::<Vec<_>>()
-            });
-        let numbered = records.filter(move |record| record.height() >= from).zip(from..);
-        numbered.map_while(|(record, height)| (record.height() == height).then_some(record))
+        let damage = Arc::clone(&self.damage);
+        self.all_from(volume, from).zip(from..).map_while(move |(record, height)| {
+            if record.height() != height {
+                damage.notify_one();
+            }
+            (record.height() == height).then_some(record)
+        })
+    }
+
+    /// The same, but it steps over those that are missing.
+    pub fn all_from(&self, volume: u64, mut from: u64) -> impl Iterator<Item = Record> + use<> {
+        let records = self.clone();
+        let next_run = move || {
+            let run = records.first_run(volume, from);
+            from = run.last()?.height() + 1;
+            Some(run)
+        };
+        std::iter::from_fn(next_run).flatten()
+    }
+
+    /// Consecutive records of one segment, which start as soon after this height as any do.
+    fn first_run(&self, volume: u64, from: u64) -> Vec<Record> {
+        let (mut best, start) = (Vec::new(), |run: &[Record]| run.first().map_or(u64::MAX, Record::height));
+        for segment in self.segments(volume).unwrap_or_default() {
+            if segment.last.is_some_and(|last| last < from) || segment.first.max(from) >= start(&best) {
+                continue;
+            }
+            let bytes = fs::read(segment.path).unwrap_or_default();
+            let mut run: Vec<Record> = Vec::new();
+            for record in Batch::all(&bytes).flat_map(|batch| batch.records()) {
+                if run.last().map_or(record.height() >= from, |last| record.height() == last.height() + 1) {
+                    run.push(record);
+                }
+            }
+            best = std::cmp::min_by_key(best, run, |run| start(run));
+        }
+        best
+    }
+
+    /// The anchor of the last whole batch, which is durable by the time that it returns. The signer may be writing. It blocks.
+    pub fn anchor(&self) -> Result<Option<Anchor>, Error> {
+        for volume in self.volumes()?.into_iter().rev() {
+            for Segment { path, .. } in self.newest_first(volume)? {
+                let bytes =
+                    match fs::read(&path).and_then(|bytes| File::open(&path)?.sync_data().map(|()| bytes)) {
+                        // It has just been closed.
+                        Err(_) if !self.segments(volume)?.iter().any(|it| it.path == path) => {
+                            return self.anchor();
+                        }
+                        read => read.map_err(|error| Error::file(path, error))?,
+                    };
+                if let Some(anchor) = Batch::all(&bytes).filter_map(|batch| batch.anchor).last() {
+                    return Ok(Some(anchor));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Deletes each batch that holds a later block than this one, from the newest back. It blocks.
+    pub fn drop_after(&self, volume: u64, height: u64) -> Result<(), Error> {
+        let volumes = self.volumes()?;
+        let _lock = volumes.first().map(|_| self.lock()).transpose()?;
+        for number in volumes.into_iter().rev().filter(|number| *number >= volume) {
+            let (folder, height) = (self.volume_folder(number), if number == volume { height } else { 0 });
+            for Segment { first, path, .. } in
+                self.newest_first(number)?.into_iter().filter(|it| it.last.is_none_or(|last| last > height))
+            {
+                let shorten = || {
+                    let bytes = fs::read(&path)?;
+                    let ends =
+                        Batch::all(&bytes).filter_map(|it| Some((it.records().pop()?.height(), it.end)));
+                    let Some((last, end)) = ends.take_while(|(last, _)| *last <= height).last() else {
+                        return fs::remove_file(&path);
+                    };
+                    truncate(&path, end)?;
+                    fs::rename(&path, self.closed_path(number, first, last))
+                };
+                shorten()
+                    .and_then(|()| service::sync_folder(&folder))
+                    .map_err(|error| Error::file(&path, error))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// By their ends, since one that mends another lies within it.
+    fn newest_first(&self, volume: u64) -> Result<Vec<Segment>, Error> {
+        let mut segments = self.segments(volume)?;
+        segments.sort_by_key(|segment| std::cmp::Reverse(segment.last.unwrap_or(u64::MAX)));
+        Ok(segments)
+    }
+
+    /// A follower's thread outlives it by a moment, and nobody must write beside that.
+    fn lock(&self) -> Result<File, Error> {
+        let folder = create_folder(&self.folder).and_then(|()| File::open(&self.folder));
+        let locked = folder.and_then(|folder| folder.lock().map(|()| folder));
+        locked.map_err(|error| Error::file(&self.folder, error))
     }
 
     fn note(&self, volume: u64, last: &Record) {
@@ -118,13 +215,11 @@ impl Records {
 impl Appender {
     /// Opens or creates the folder, cuts off a write that was torn, and gives the anchor. It blocks.
     pub fn open(data_dir: &Path) -> Result<(Self, Option<Anchor>), Error> {
-        let records = Records { folder: data_dir.join(FOLDER), newest: Arc::default() };
-        let folder = create_folder(&records.folder).and_then(|()| File::open(&records.folder));
-        let locked = folder.and_then(|folder| folder.lock().map(|()| folder));
-        let _lock = locked.map_err(|error| Error::file(&records.folder, error))?;
+        let records = Records::at(data_dir);
+        let _lock = records.lock()?;
         let (mut appender, mut anchor) = (Self { records: records.clone(), open: None, _lock }, None);
         for volume in records.volumes()? {
-            for segment in records.segments(volume)?.into_iter().rev() {
+            for segment in records.newest_first(volume)? {
                 let path = segment.path.clone();
                 let Contents { bytes, anchor: found, last } =
                     salvage(&path).map_err(|error| Error::file(&path, error))?;
@@ -193,16 +288,19 @@ fn salvage(path: &Path) -> io::Result<Contents> {
     if contents.last.is_none() {
         fs::remove_file(path)?;
     } else {
-        let file = File::options().write(true).open(path)?;
-        file.set_len(contents.bytes as u64)?;
         // A process that was killed between its write and its sync leaves an anchor that is not durable yet.
-        file.sync_data()?;
+        truncate(path, contents.bytes)?;
     }
     Ok(contents)
 }
 
+fn truncate(path: &Path, bytes: usize) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    file.set_len(bytes as u64).and_then(|()| file.sync_data())
+}
+
 /// A folder that is missing has none.
-fn names(folder: &Path) -> Result<Vec<String>, Error> {
+pub(crate) fn names(folder: &Path) -> Result<Vec<String>, Error> {
     match fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
         Ok(files) => Ok(files.iter().filter_map(|file| file.file_name().into_string().ok()).collect()),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
@@ -216,7 +314,7 @@ fn create_folder(folder: &Path) -> io::Result<()> {
 }
 
 /// An empty file whose name outlasts a power cut.
-fn create_file(path: &Path) -> io::Result<File> {
+pub(crate) fn create_file(path: &Path) -> io::Result<File> {
     create_folder(service::folder_of(path))?;
     let file = File::create(path)?;
     service::sync_folder(service::folder_of(path))?;

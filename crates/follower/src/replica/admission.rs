@@ -3,7 +3,7 @@
 use std::{collections::HashSet, net::IpAddr, sync::Arc};
 
 use bulletin::{Admission, Admitted, Class, Cluster, Refusal, ReplicaInfo};
-use federation::{Body, Entry, Key, Position, Request, Rules, State, Statement};
+use federation::{Body, Entry, Key, Position, Request, Rules, State, Statement, Term};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -15,6 +15,9 @@ use crate::member;
 pub struct Health {
     /// How far its own state has come. Only that tells it of a new volume.
     pub position: Position,
+    /// How many cuts that state has passed.
+    #[serde(default)]
+    pub term: Term,
     /// The next version of the rules, if the release for it is installed and could read the node's files.
     pub next_release: Option<Rules>,
     /// Its Unix time. An earlier release does not tell it.
@@ -74,9 +77,11 @@ impl Admission for Hook {
     }
 
     fn health(&self) -> Vec<u8> {
-        let position = self.state.borrow().as_ref().map(|state| state.position()).unwrap_or_default();
+        let (position, term) =
+            self.state.borrow().as_ref().map(|state| (state.position(), state.term())).unwrap_or_default();
         let health = Health {
             position,
+            term,
             next_release: crate::next_release(),
             clock_ms: Some(service::now_ms()),
             unlinked: self.stock.status.wait().unlinked(),

@@ -13,7 +13,7 @@ use std::{
 
 use bulletin::Reader;
 use federation::{
-    Checkpoint, Key, Position, RULES, State, Timestamp, endorsement::Endorsement, state::BadSnapshot,
+    Checkpoint, Key, Position, RULES, State, endorsement::Endorsement, state::BadSnapshot,
     succession::Succession,
 };
 
@@ -71,7 +71,7 @@ impl Federation {
 
     /// The newest bookmark whose position is `wanted`. One that cannot be used costs only time, and is left where it is.
     /// One of a later release is an error, so that a node hands over to that.
-    pub(super) fn open_bookmark(
+    pub(crate) fn open_bookmark(
         &self,
         wanted: impl Fn(Position) -> bool,
         opening: &State,
@@ -82,6 +82,7 @@ impl Federation {
             let file = fs::read(path).unwrap_or_default();
             let bytes = store::authenticate(signer, checkpoint, &file).unwrap_or_default();
             match Snapshot::try_decode(checkpoint, bytes, opening) {
+                Ok(snapshot) if self.has_dropped(&snapshot.state) => {}
                 Ok(snapshot) => return Ok(Some(snapshot)),
                 Err(BadSnapshot::Rules(later)) if later.0.0 > RULES.0 => return Err(later.into()),
                 Err(_) => {
@@ -107,12 +108,16 @@ impl Federation {
             if self.volume_ends_by(head, &snapshot).await? {
                 return Err(Error::OldBookmark { url: url.into(), volume: snapshot.state.volume().number });
             }
-            let folder = self.beside_genesis(FOLDER);
-            let path = Store::at(folder.clone()).path(checkpoint);
-            let saved = fs::create_dir_all(folder).and_then(|()| service::write_atomically(&path, bytes));
-            return saved.map(|()| checkpoint).map_err(|error| Error::file(path, error));
+            return self.save_bookmark(checkpoint, &bytes).map(|()| checkpoint);
         }
         Err(Error::NoBookmark(url.into()))
+    }
+
+    pub(crate) fn save_bookmark(&self, checkpoint: Checkpoint, bytes: &[u8]) -> Result<(), Error> {
+        let folder = self.beside_genesis(FOLDER);
+        let path = Store::at(folder.clone()).path(checkpoint);
+        let saved = fs::create_dir_all(folder).and_then(|()| service::write_atomically(&path, bytes));
+        saved.map_err(|error| Error::file(path, error))
     }
 
     /// Whether an amendment up to `head` ends the volume of this snapshot, which must be trusted.
@@ -122,7 +127,7 @@ impl Federation {
         let mut reader = crate::reader::Reader::after(self, state, *hash);
         for _ in state.position().0..head.0 {
             let block = patiently(reader.next()).await??;
-            succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
+            self.advance(&mut succession, &block)?;
             if succession.volume().number > state.volume().number {
                 return Ok(true);
             }

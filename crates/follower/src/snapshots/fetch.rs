@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
-use federation::{Checkpoint, Position, RULES, State, Timestamp, succession::Succession};
+use federation::{Checkpoint, Position, RULES, State, succession::Succession};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 
@@ -63,7 +63,7 @@ async fn signed_after(
     // Another release reads on where the rules change.
     while !reader.is_caught_up() && succession.volume().rules == RULES {
         let Some(block) = wait(reader.next(), is_node).await.transpose()? else { break };
-        succession.apply(&block.hash, Timestamp(block.timestamp_ms), &block.entries);
+        federation.advance(&mut succession, &block)?;
         reader.turn_to(succession.volume());
         let newest = succession.signed_checkpoint().filter(&is_wanted);
         if let Some(newest) = newest.filter(|newest| signed.front() != Some(newest)) {

@@ -7,6 +7,8 @@ use bulletin::Hash;
 use federation::{Checkpoint, Digest, Position, State, state::BadSnapshot};
 use sha2::{Digest as _, Sha256};
 
+use crate::anchor::Anchor;
+
 /// A state, and the hash of its last block.
 #[derive(Clone)]
 pub struct Snapshot {
@@ -17,6 +19,11 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// Its last block.
+    pub fn anchor(&self) -> Anchor {
+        Anchor { position: self.state.position(), hash: self.hash }
+    }
+
     /// Its name and its bytes.
     pub fn encode(&self) -> (Checkpoint, Vec<u8>) {
         let mut bytes = self.state.snapshot();

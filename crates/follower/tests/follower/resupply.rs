@@ -50,7 +50,14 @@ async fn a_restarted_signer_keeps_the_replicas_from_replacing_what_it_has_signed
 
     // A lone replica would vote at once. This one is held in another volume until the node has started.
     let cluster = site.federation.cluster();
-    let volume = |number, cluster| Volume { number, cluster, opened_ms: 0, last: None, last_hash: None };
+    let volume = |number, cluster| Volume {
+        number,
+        cluster,
+        opened_ms: 0,
+        last: None,
+        last_hash: None,
+        local: Default::default(),
+    };
     let held = volume(0, Cluster { namespace: [7; 32], ..cluster.clone() });
     let volumes = watch::Sender::new(vec![held, volume(1, cluster.clone())]);
     let (config, key) = (bulletin::Config::new(site.path("empty")), ReplicaKey::from_bytes(*site.key.0));

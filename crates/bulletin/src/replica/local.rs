@@ -1,0 +1,37 @@
+//! Copying a finished volume from a file, for when no replica that had it is left.
+
+use std::thread;
+
+use tokio::sync::mpsc;
+
+use super::node::Node;
+use crate::export::{Blocks, Part};
+
+const QUEUED_RECORDS: usize = 16;
+
+/// What the application has of a finished volume.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Local {
+    /// Whether it has ended the volume without its replicas, so that nobody need vote until one of them holds the end.
+    pub has_the_end: bool,
+    /// An export from the first block on. It is not trusted.
+    pub export: Option<Part>,
+}
+
+/// Extends the log as far as the export does. It fails if the log is of another branch.
+pub(super) async fn copy(node: &Node) -> Result<(), crate::Fork> {
+    let is_whole = node.has_reached_the_end();
+    let Some(part) = node.volume.borrow().local.export.clone().filter(|_| !is_whole) else { return Ok(()) };
+    let (cluster, height) = (node.cluster.clone(), node.log.height());
+    let (sender, mut records) = mpsc::channel(QUEUED_RECORDS);
+    thread::spawn(move || {
+        let mut blocks = Blocks::new(&cluster, part.open().ok()?).ok()?;
+        blocks.pass_over(height).ok()?;
+        blocks.records().try_for_each(|record| sender.blocking_send(record).ok())
+    });
+    while let Some(record) = records.recv().await {
+        node.log.room().await;
+        node.accept(&record)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! How a node takes a cut: it checks the file against its own log, notes the cut in its data folder, and deletes what it has of the
+//! dropped branch. It does so only while it starts, so that nothing in its memory is of that branch. A file that fails changes nothing.
+//!
+//! The note is `cut-TERM-HASH.taking` until all is deleted, and then `cut-TERM-HASH`. Either keeps the node from going back, and from
+//! taking a rival cut.
+
+use std::{
+    convert::Infallible,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use federation::{Key, Position, State};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::file::CutFile;
+use crate::{
+    Doubt, Error, Federation, Progress,
+    records::{Records, create_file, names},
+    reopening::stamp,
+    replica::Health,
+    snapshots::{Snapshot, Store, blocking},
+};
+
+const TAKING: &str = "taking";
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A file that has failed is tried again, since the node may have lacked the blocks before it.
+const RETRY_AFTER: Duration = Duration::from_secs(30);
+/// How often a node whose log stands still asks the replicas whether there has been a cut.
+const ASK_EVERY: Duration = Duration::from_secs(3);
+
+/// A node's data folder.
+#[derive(Clone)]
+pub(crate) struct Folder {
+    pub path: PathBuf,
+    /// The signer that has signed its snapshots.
+    pub signer: Option<Key>,
+}
+
+/// What a cut that has passed leaves of a node's own log.
+struct Accepted {
+    /// The state after the last block that it keeps.
+    parent: Snapshot,
+    /// The node's snapshots up to here are of the branch that goes on.
+    snapshots_to: Position,
+    /// The same for its records.
+    records_to: Position,
+}
+
+impl Folder {
+    /// The federation with each cut that this node has taken, or now takes. The node has shown its users the log up to `shown`.
+    /// `forget` must delete whatever else it has that does not lead to the state given, which is that after a cut.
+    pub fn adopt(
+        &self,
+        federation: &Federation,
+        shown: Position,
+        forget: impl Fn(&State) -> Result<(), Error>,
+    ) -> Result<Federation, Error> {
+        let mut federation = with_finished_cuts(federation, &self.path)?;
+        loop {
+            let was_interrupted = has_note(&federation, &self.path)?;
+            let (file, accepted) = match self.check_next(&federation, None) {
+                Ok(Some(next)) => next,
+                Err(error) if was_interrupted => return Err(error),
+                Ok(None) | Err(_) => return Ok(federation),
+            };
+            if shown > file.cut().position {
+                let problem = format!(
+                    "it drops blocks that this gateway has shown, up to {shown}. If the cut is right, empty the data folder"
+                );
+                return Err(Error::file(&file.path, problem));
+            }
+            let note = note(&federation, &self.path, &file);
+            let (taking, failed) = (note.with_extension(TAKING), |error| Error::file(&note, error));
+            // From here on the file may be this node's only copy of some blocks.
+            crate::archive::make_durable(&file.path).map_err(|error| Error::file(&file.path, error))?;
+            create_file(&taking).map_err(failed)?;
+            self.drop_the_branch(&accepted)?;
+            let mut state = State::clone(&accepted.parent.state);
+            state.apply_cut(&file.anchor(&federation.genesis.id).hash, file.cut());
+            forget(&state)?;
+            fs::rename(&taking, &note).and_then(|()| service::sync_folder(&self.path)).map_err(failed)?;
+            tracing::warn!(term = %state.term(), position = %state.position(), "this node has taken a cut");
+            federation.add_cut(file);
+        }
+    }
+
+    /// Checks the file of the next cut, if there is one. `newest` is the node's state, if it runs.
+    fn check_next(
+        &self,
+        federation: &Federation,
+        newest: Option<Arc<State>>,
+    ) -> Result<Option<(Arc<CutFile>, Accepted)>, Error> {
+        let Some(file) = federation.next_cut_file()? else { return Ok(None) };
+        let (mut own, records) = (federation.clone(), Records::at(&self.path));
+        own.borrowed = vec![(self.path.join(crate::snapshots::FOLDER), self.signer)];
+        let (supposed, anchor) = (own.supposing(&file)?, records.anchor()?);
+        // Its own records may go further back than the file, but may also lead elsewhere.
+        let replayed = supposed.replay_to(file.last_kept(), None);
+        let (parent, start) = replayed.or_else(|_| supposed.replay_to(file.last_kept(), Some(&records)))?;
+        supposed.check_cut(&file, &parent.state)?;
+
+        let opening = Snapshot { state: Arc::new(own.opening_state()?), hash: [0; 32] };
+        let newest = match newest {
+            Some(state) => state,
+            None => {
+                let mut tip = self.snapshots(&opening.state)?.next().unwrap_or(opening.clone());
+                own.replay(&mut tip, anchor.map_or(Position(0), |it| it.position), Some(&records))?;
+                tip.state
+            }
+        };
+        if let Some(active) = parent.state.active().filter(|active| newest.has_relieved(active.epoch)) {
+            let problem =
+                format!("it is by the committee of epoch {}, which has been relieved", active.epoch);
+            return Err(Error::file(&file.path, problem));
+        }
+
+        let is_kept = |block: &_| supposed.leads(&parent.state, *block, parent.anchor(), None);
+        let mut snapshots = self.snapshots(&opening.state)?.map(|snapshot| snapshot.anchor());
+        let snapshots_to =
+            snapshots.find(|it| it.position == start || is_kept(it)).map_or(Position(0), |it| it.position);
+        let records_to = anchor.filter(is_kept).map_or(snapshots_to, |anchor| anchor.position);
+        Ok(Some((file, Accepted { parent: parent.clone(), snapshots_to, records_to })))
+    }
+
+    /// Newest first.
+    fn snapshots(&self, opening: &State) -> Result<impl Iterator<Item = Snapshot>, Error> {
+        let store = Store::open(&self.path, None)?;
+        Ok(store.list()?.into_iter().filter_map(move |it| store.read(it, self.signer, opening)))
+    }
+
+    fn drop_the_branch(&self, Accepted { parent, snapshots_to, records_to }: &Accepted) -> Result<(), Error> {
+        let volume =
+            parent.state.volumes().rfind(|volume| volume.base <= *records_to).expect("one starts at 0");
+        Records::at(&self.path).drop_after(volume.number, records_to.since(volume.base))?;
+        let store = Store::open(&self.path, None)?;
+        let mut dropped = store.list()?.into_iter().filter(|it| it.position > *snapshots_to);
+        dropped.try_for_each(|checkpoint| store.delete(checkpoint))?;
+        store.sync()
+    }
+
+    /// Resolves once a file has come that this node would take. It tells the operator of one that it would not.
+    pub async fn await_cut(&self, federation: &Federation, progress: Option<&Progress>) -> Error {
+        let (term, mut tried) = (federation.term() + 1, (None, Instant::now()));
+        loop {
+            sleep(LOOK_EVERY).await;
+            let (stamp, began) = (stamp(&federation.cut_path(term)), Instant::now());
+            if stamp == tried.0 && (stamp.is_none() || began < tried.1) {
+                continue;
+            }
+            let (folder, federation, newest) =
+                (self.clone(), federation.clone(), progress.map(Progress::newest));
+            let check = move || {
+                // A start must agree, or the node would start anew for ever.
+                Ok(folder
+                    .check_next(&federation, newest)?
+                    .and(folder.check_next(&federation, None)?)
+                    .is_some())
+            };
+            let doubt = match blocking(check).await {
+                Ok(true) => return super::Arrival(term).into(),
+                Ok(false) => None,
+                Err(error) => {
+                    tracing::error!(%error, "this node refuses the cut beside its genesis file, and goes on without it");
+                    Some(Doubt::RefusedCut(term))
+                }
+            };
+            progress.iter().for_each(|progress| progress.0.known.lock().refused_cut = doubt);
+            tried = (stamp, Instant::now() + RETRY_AFTER.max(10 * began.elapsed()));
+        }
+    }
+}
+
+/// While the log stands still, asks its replicas whether they have taken a cut. Their word only goes to the operator.
+pub(crate) async fn listen_for_cuts(federation: Federation, progress: Progress) -> Infallible {
+    loop {
+        sleep(ASK_EVERY).await;
+        let (cluster, term) = (federation.cluster(), federation.term());
+        let asked = cluster.replicas.iter().filter(|_| !progress.is_caught_up() || !progress.is_live());
+        let answers = join_all(asked.map(|replica| Health::of(&cluster, replica))).await;
+        let doubt = answers.iter().flatten().any(|it| it.term > term).then_some(Doubt::NoCutFile(term + 1));
+        if std::mem::replace(&mut progress.0.known.lock().missed_cut, doubt).is_none() {
+            doubt.iter().for_each(|doubt| tracing::error!("{doubt}"));
+        }
+    }
+}
+
+fn note(federation: &Federation, data_dir: &Path, file: &CutFile) -> PathBuf {
+    data_dir.join(format!("cut-{}-{}", file.cut().term + 1, file.cut().id(&federation.genesis.id)))
+}
+
+/// Whether the folder has any note of the cut after this federation's last.
+fn has_note(federation: &Federation, data_dir: &Path) -> Result<bool, Error> {
+    let start = format!("cut-{}-", federation.term() + 1);
+    Ok(names(data_dir)?.iter().any(|name| name.starts_with(&start)))
+}
+
+/// The federation with the cuts that this node has finished taking. It fails unless the file of each that it has begun is there.
+fn with_finished_cuts(federation: &Federation, data_dir: &Path) -> Result<Federation, Error> {
+    let mut federation = federation.clone();
+    federation.cuts.clear();
+    while has_note(&federation, data_dir)? {
+        let path = federation.cut_path(federation.term() + 1);
+        let file = federation.next_cut_file()?.ok_or_else(|| Error::NoCutFile(path.clone()))?;
+        match note(&federation, data_dir, &file) {
+            note if note.exists() => federation.add_cut(file),
+            note if note.with_extension(TAKING).exists() => break,
+            _ => return Err(Error::NoCutFile(path)),
+        }
+    }
+    Ok(federation)
+}
+
+/// The same, but it fails if the node is in the midst of taking one.
+pub(super) fn with_adopted_cuts(federation: &Federation, data_dir: &Path) -> Result<Federation, Error> {
+    let federation = with_finished_cuts(federation, data_dir)?;
+    if has_note(&federation, data_dir)? {
+        return Err(Error::file(
+            data_dir,
+            "the node is in the midst of taking a cut; start it, and try again",
+        ));
+    }
+    Ok(federation)
+}
+
+/// A new data folder has no branch to drop. Its node checks each cut as it replays the log, or starts beyond it.
+pub(crate) fn note_all(federation: &Federation, data_dir: &Path) -> Result<(), Error> {
+    let is_new = !["snapshots", "records", "bulletin"].iter().any(|name| data_dir.join(name).exists());
+    let mut notes = federation.cuts.iter().filter(|_| is_new).map(|file| note(federation, data_dir, file));
+    notes.try_for_each(|note| create_file(&note).map(drop).map_err(|error| Error::file(note, error)))
+}

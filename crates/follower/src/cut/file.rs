@@ -1,0 +1,118 @@
+//! A cut's file: `magic ‖ u32 length ‖ the signed cut ‖ u8 count ‖ (u64 length ‖ an export of one volume) × count`.
+//!
+//! The exports are the blocks that lead up to the cut, since no replica may be left to serve them. An export of the whole log holds
+//! each cut in the same form, with a count of 0.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
+    path::{Path, PathBuf},
+};
+
+use bulletin::{
+    Block, Hash,
+    export::{Header, Part},
+};
+use federation::{
+    Digest,
+    cut::{Cut, SignedCut},
+};
+
+use crate::{Error, anchor::Anchor};
+
+const MAGIC: &[u8; 16] = b"custody-cut-v1\n\0";
+/// Far more than the signatures of two of the largest committees take.
+const MAX_SIGNED_BYTES: usize = 1 << 20;
+
+/// A well-formed one. No signature has been checked.
+#[derive(Debug)]
+pub(crate) struct CutFile {
+    pub path: PathBuf,
+    pub signed: SignedCut,
+    pub volumes: Vec<(Header, Part)>,
+}
+
+impl CutFile {
+    /// Reads all but the blocks.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let open = || {
+            let mut input = BufReader::new(File::open(path)?);
+            let ((signed, count), mut volumes) = (read_head(&mut input)?, Vec::new());
+            for _ in 0..count {
+                let (bytes, offset) = (u64::from_be_bytes(take(&mut input)?), input.stream_position()?);
+                let header = Header::read(&mut input).map_err(io::Error::other)?;
+                volumes.push((header, Part { path: path.into(), offset, bytes }));
+                input.seek(SeekFrom::Start(offset.saturating_add(bytes)))?;
+            }
+            if input.stream_position()? != input.get_ref().metadata()?.len() {
+                return Err(io::Error::from(io::ErrorKind::UnexpectedEof));
+            }
+            Ok(Self { path: path.into(), signed, volumes })
+        };
+        open().map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Error::file(path, "it is not a whole cut file; copy it again"),
+            _ => Error::file(path, error),
+        })
+    }
+
+    pub fn cut(&self) -> &Cut {
+        &self.signed.cut
+    }
+
+    /// The last block that the cut keeps.
+    pub fn last_kept(&self) -> Anchor {
+        Anchor { position: self.cut().position, hash: self.cut().hash.0 }
+    }
+
+    /// The cut block. Its hash is the id that the custodians sign, which no block of a replica's can have.
+    pub fn anchor(&self, federation: &Digest) -> Anchor {
+        Anchor { position: self.cut().position + 1, hash: self.cut().id(federation).0 }
+    }
+
+    /// The same as a reader gives it, with its position for its height.
+    pub fn block(&self, federation: &Digest) -> Block {
+        let (Anchor { position, hash }, cut) = (self.anchor(federation), self.cut());
+        Block { height: position.0, hash, parent: cut.hash.0, timestamp_ms: cut.time.0, entries: Vec::new() }
+    }
+
+    /// Its export of the volume with this namespace, if that begins at this height or earlier.
+    pub fn part(&self, namespace: &Hash, from: u64) -> Option<&Part> {
+        let fits = |header: &Header| header.namespace == *namespace && *header.heights.start() <= from;
+        self.volumes.iter().find(|(header, _)| fits(header)).map(|(_, part)| part)
+    }
+}
+
+/// All that comes before the exports.
+pub(crate) fn head(signed: &SignedCut, count: u8) -> Vec<u8> {
+    let signed = signed.to_bytes();
+    [&MAGIC[..], &(signed.len() as u32).to_be_bytes(), &signed, &[count]].concat()
+}
+
+fn read_head(input: &mut impl Read) -> io::Result<(SignedCut, u8)> {
+    let not_a_cut = || io::Error::other("it is not a cut file, or is damaged");
+    let (magic, length) = (take(input)?, u32::from_be_bytes(take(input)?) as usize);
+    if magic != *MAGIC || length > MAX_SIGNED_BYTES {
+        return Err(not_a_cut());
+    }
+    let mut bytes = vec![0; length];
+    input.read_exact(&mut bytes)?;
+    let has_a_next = |it: &SignedCut| it.cut.position.0.max(it.cut.volume).max(it.cut.term.0) < u64::MAX;
+    let (signed, [count]) = (SignedCut::from_bytes(&bytes).filter(has_a_next), take(input)?);
+    Ok((signed.ok_or_else(not_a_cut)?, count))
+}
+
+/// Reads the cut that comes next in an export, if one does. No signature is checked.
+pub fn read_exported(input: &mut impl BufRead) -> io::Result<Option<SignedCut>> {
+    if input.fill_buf()?.first() != MAGIC.first() {
+        return Ok(None);
+    }
+    match read_head(input)? {
+        (signed, 0) => Ok(Some(signed)),
+        _ => Err(io::Error::other("this is a cut file, which belongs beside the genesis file")),
+    }
+}
+
+fn take<const N: usize>(input: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    input.read_exact(&mut bytes).map(|()| bytes)
+}

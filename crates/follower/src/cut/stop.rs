@@ -1,0 +1,50 @@
+//! Freezing a signer's anchor, whether or not it runs.
+//!
+//! [`freeze`] writes a mark and then reads the anchor. The signer writes a record, then looks for the mark, and only then acts on the
+//! block. So either the block is in the frozen anchor, or the signer never acts on it. No lock is needed, which a hung signer would hold.
+
+use std::path::{Path, PathBuf};
+
+use federation::Term;
+
+use super::adopt::with_adopted_cuts;
+use crate::{
+    Error, Federation,
+    anchor::{self, Anchor},
+    records::{Records, create_file},
+};
+
+/// The file whose presence freezes the anchor in one term.
+pub(crate) struct Mark(PathBuf);
+
+impl Mark {
+    pub fn new(data_dir: &Path, term: Term) -> Self {
+        Self(data_dir.join(format!("stopped-in-term-{term}")))
+    }
+
+    pub fn is_set(&self) -> Result<bool, Error> {
+        self.0.try_exists().map_err(|error| Error::file(&self.0, error))
+    }
+}
+
+/// Durably stops the signer with this data folder from acting on any block beyond the one returned, for the rest of its term.
+pub fn freeze(federation: &Federation, data_dir: &Path) -> Result<(Term, Anchor), Error> {
+    federation.check_folder(data_dir)?;
+    let look = || {
+        let federation = with_adopted_cuts(federation, data_dir)?;
+        let anchor = anchor::newest(&federation, data_dir, Records::at(data_dir).anchor()?)?;
+        let missing =
+            || Error::file(data_dir, "it holds no signer's records, so there is no anchor to freeze");
+        Ok::<_, Error>((federation.term(), anchor.ok_or_else(missing)?))
+    };
+    loop {
+        let (term, _) = look()?;
+        let Mark(path) = Mark::new(data_dir, term);
+        create_file(&path).map_err(|error| Error::file(&path, error))?;
+        // The signer may be taking a cut at this moment.
+        let (_, anchor) = look()?;
+        if look()?.0 == term {
+            return Ok((term, anchor));
+        }
+    }
+}
