@@ -14,7 +14,7 @@ use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation, Stan
 use operator::{card, files};
 use serde_json::json;
 
-use crate::options::PassphraseFile;
+use crate::options::{Gateways, PassphraseFile};
 use crate::print::{Format, aligned};
 use crate::runtime::block_on;
 
@@ -76,6 +76,8 @@ enum Command {
         /// Your ledger node. To abandon a deposit, it must not have that deposit. To resume, it must have that block.
         #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
         ledger: Option<String>,
+        #[command(flatten, next_help_heading = "To release dust that only gateways list")]
+        gateways: Gateways,
     },
     /// On the cold machine: show all that a motion says, and sign it. This uses no network.
     Approve {
@@ -138,17 +140,23 @@ enum NewAction {
         #[arg(long)]
         height: Option<u64>,
     },
-    /// Credit held deposits, up to 500 with one motion.
+    /// Credit held deposits: up to 500 by name, or all late ones.
     Release {
         /// The deposits. One may have an account of its own, as TXID:VOUT=ll1….
-        #[arg(value_name = "TXID:VOUT", required_unless_present = "all", value_parser = held_deposit)]
+        #[arg(value_name = "TXID:VOUT", required_unless_present_any = ["all", "late_through"], value_parser = held_deposit)]
         deposits: Vec<(OutPoint, Option<Key>)>,
         /// All that can go to the accounts in their memos now, dust aside.
         #[arg(long, conflicts_with_all = ["deposits", "account"])]
         all: bool,
+        /// Every late deposit up to this block, to the account that it names, as soon as its move has seasoned. A future
+        /// block makes a standing order, which another such motion replaces.
+        #[arg(long, value_name = "HEIGHT", conflicts_with_all = ["deposits", "account", "all"])]
+        late_through: Option<u32>,
         /// The account to credit, as `ll1…` [default: the one in each memo].
         #[arg(long, value_parser = crate::options::payee)]
         account: Option<Key>,
+        #[command(flatten, next_help_heading = "For dust that only gateways list")]
+        gateways: Gateways,
     },
     /// Pay an account from the reserve, as to repay a sponsor. The money leaves as an ordinary withdrawal.
     Disburse {
@@ -221,8 +229,10 @@ impl NewAction {
                 Action::Resume { height: motion::last_common_block(state, &ledger).await? }
             }
             Self::Release { all: true, .. } => motion::release_all(state)?,
-            Self::Release { deposits, account, .. } => {
-                motion::release(state, deposits.into_iter().map(|(deposit, own)| (deposit, own.or(account))))?
+            Self::Release { late_through: Some(height), .. } => Action::ReleaseLate(Height(height.into())),
+            Self::Release { deposits, account, gateways, .. } => {
+                let deposits = deposits.into_iter().map(|(deposit, own)| (deposit, own.or(account)));
+                motion::release(state, &gateways.client(), deposits.collect()).await?
             }
             Self::Disburse { account, amount } => {
                 Action::Disburse { account, amount: Amount::from_sat(amount) }
@@ -275,7 +285,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             proposal.check_basis(log.state())?;
             format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
         }
-        Command::Check { motion, ledger } => {
+        Command::Check { motion, ledger, gateways } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
             let mut checks = motion::preflight(&log, &proposal.motion).await;
@@ -287,6 +297,9 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
                 && let (Action::Resume { height }, Some(ledger)) = (&proposal.motion.action, &ledger)
             {
                 checks.require("block", motion::check_fork(log.state(), *height, ledger).await);
+            }
+            if is_pending && let Action::ReleaseDust(stated) = &proposal.motion.action {
+                checks.require("dust", motion::check_dust(&gateways.client(), stated).await);
             }
             format.print(&checks)?;
             if !log.is_confirmed().await {

@@ -100,7 +100,7 @@ pub enum Objection {
     NoPayout,
     #[error("no such deposit is lost and still waited for")]
     NotLost,
-    #[error("nothing is disbursed during a halt")]
+    #[error("nothing is disbursed or released during a halt")]
     Halted,
     #[error("the reserve can disburse from 1 to {} sat now, and keep its floor and what it owes", .0.to_sat())]
     Reserve(Amount),
@@ -216,6 +216,8 @@ impl State {
                     require(to.point().is_some(), Objection::NoKey(to))
                 })
             }
+            Action::ReleaseLate(_) => require(!self.is_halted(), Objection::Halted),
+            Action::ReleaseDust(all) => self.check_dust(all),
             Action::Pass { txid } => {
                 let flight = self.vault.flight_of(txid);
                 require(flight.is_some_and(|flight| flight.holds_back_payouts()), Objection::NoPayout)
@@ -298,7 +300,12 @@ impl State {
             Action::Rotate { committee, .. } => self.start_ceremony(committee),
             Action::Abort => self.abort_ceremony(AbortReason::Vote),
             Action::Resume { height } => self.resume(height),
-            Action::Release(releases) => releases.iter().for_each(|(deposit, to)| self.release(deposit, *to)),
+            Action::Release(releases) => {
+                releases.iter().for_each(|(deposit, to)| self.release(deposit, *to));
+                self.dust.released.extend(releases.iter().map(|(deposit, _)| *deposit));
+            }
+            Action::ReleaseLate(height) => self.late_through = height,
+            Action::ReleaseDust(all) => all.iter().for_each(|dust| self.release_dust(dust)),
             Action::Pass { txid } => self.pass(txid),
             Action::Abandon { txid } => self.abandon(txid),
             Action::Disburse { account, amount } => self.disburse(account, amount),

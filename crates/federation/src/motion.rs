@@ -39,6 +39,10 @@ pub enum Action {
     Amend(Arc<Amendment>),
     /// Moves money from the reserve to an account, such as a sponsor's. The credit seasons as a deposit's does.
     Disburse { account: Key, amount: Amount },
+    /// Has every late deposit up to this height credited to the account that it names, as soon as it can be.
+    ReleaseLate(Height),
+    /// As `Release`, for held deposits of which the state has no record.
+    ReleaseDust(Vec<crate::dust::Dust>),
 }
 
 impl Action {

@@ -163,12 +163,12 @@ impl State {
 
     /// The held money that only a retired key can spend, or one that was never activated.
     pub(crate) fn frozen_held(&self) -> Amount {
-        let is_stranded = |held: &&Held| {
-            self.epoch_of(held.key).is_none_or(|record| self.is_retired(record.epoch))
-                && !self.vault.is_orphan(&held.deposit.outpoint.txid)
-        };
+        let is_idle = |key| self.epoch_of(key).is_none_or(|record| self.is_retired(record.epoch));
+        let is_stranded =
+            |held: &&Held| is_idle(held.key) && !self.vault.is_orphan(&held.deposit.outpoint.txid);
         let apart = self.held_deposits().filter(is_stranded).filter_map(Held::coin);
-        apart.chain(self.frozen_coins()).map(|coin| coin.amount).sum::<Amount>() - self.frozen()
+        let dust = self.dust.tallies.iter().filter(|(key, _)| is_idle(**key)).map(|(_, dust)| dust.amount);
+        apart.chain(self.frozen_coins()).map(|coin| coin.amount).chain(dust).sum::<Amount>() - self.frozen()
     }
 
     /// Whether this carries ordinary coins although the key that it pays may not have waited for it.

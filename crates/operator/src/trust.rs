@@ -14,8 +14,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use federation::Genesis;
-use federation::proof::{Incumbent, Proof};
-use gateway::{Client, api::SignedRequest};
+use federation::proof::{BadProof, Incumbent, Proof, Root};
+use gateway::{
+    Client,
+    api::{ProofQuery, SignedRequest},
+};
 use tokio::task::spawn_blocking;
 
 use crate::{canvass::ask_each, files};
@@ -62,11 +65,38 @@ impl Trust {
     /// Asks every gateway which committee is active.
     pub(crate) async fn refresh(&self, gateways: &Client) -> Arc<Self> {
         let ask = async |gateway: &Client| {
-            let genesis = Arc::clone(&self.genesis);
-            examine(gateway, None, move |proof| Ok(proof.incumbent(&genesis)?)).await
+            self.examine(gateway, None, |proof, root| Ok(proof.incumbent(root)?)).await
         };
         let shown = ask_each(gateways, ask).await.into_iter().flatten().collect();
         Arc::new(Self { shown, ..self.clone() })
+    }
+
+    /// Fetches a proof, and judges it on another thread, so that a liar's long one holds up no other gateway's. It asks for
+    /// the votes since the remembered committee, unless a gateway shows an earlier one. If those prove nothing, it asks
+    /// for all, since what we remember may be a forger's.
+    pub(crate) async fn examine<T: Send + 'static>(
+        &self,
+        gateway: &Client,
+        request: Option<&SignedRequest>,
+        judge: impl Fn(&Proof, Root) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let from = async |known: Incumbent| {
+            let query = ProofQuery { since: Some(known.term.ceremony) };
+            let bytes = gateway.proof_since(query, request).await?.proof;
+            let (id, judge) = (self.genesis.id, judge.clone());
+            anyhow::Ok(
+                spawn_blocking(move || judge(&Proof::from_bytes(&bytes)?, Root::at(&id, &known))).await?,
+            )
+        };
+        let (founders, known) = (Incumbent::founders(&self.genesis), &self.remembered);
+        if *known != founders && self.shown.iter().all(|shown| shown.term.ceremony >= known.term.ceremony) {
+            let verdict = from(known.clone()).await?;
+            let fault = verdict.as_ref().err().and_then(|error| error.downcast_ref());
+            if !matches!(fault, Some(BadProof::Committee | BadProof::Unsigned)) {
+                return verdict;
+            }
+        }
+        from(founders).await?
     }
 
     /// A proof is enough if it is signed by every committee that we know of, or by a successor.
@@ -79,7 +109,9 @@ impl Trust {
             return Weight::Disputed(anyhow!("the gateways contradict each other about the committee"));
         }
         let is_newer = proof.newest.term.ceremony > self.remembered.term.ceremony;
-        Weight::Full(is_newer.then(|| proof.incumbent(&self.genesis).ok()).flatten())
+        Weight::Full(
+            is_newer.then(|| proof.incumbent(Root::at(&self.genesis.id, &self.remembered)).ok()).flatten(),
+        )
     }
 
     /// Takes answers that agree, and gives them back if one is enough, with that one first. It remembers the newest committee
@@ -130,14 +162,4 @@ fn recall(file: &Path, genesis: &Genesis) -> Result<Incumbent> {
         true => files::read(file, "a remembered committee"),
         false => Ok(Incumbent::founders(genesis)),
     }
-}
-
-/// Fetches a proof, and judges it on another thread, so that a liar's long one holds up no other gateway's.
-pub(crate) async fn examine<T: Send + 'static>(
-    gateway: &Client,
-    request: Option<&SignedRequest>,
-    judge: impl FnOnce(Proof) -> Result<T> + Send + 'static,
-) -> Result<T> {
-    let bytes = gateway.proof(request).await?.proof;
-    spawn_blocking(move || judge(Proof::from_bytes(&bytes)?)).await?
 }

@@ -28,6 +28,11 @@ fn least_to_move(fee_rate: FeeRate) -> Amount {
 }
 
 impl State {
+    /// A smaller coin is not worth moving at any rate that we pay.
+    pub(crate) fn least_ever_moved(&self) -> Amount {
+        least_to_move(self.params.min_fee_rate)
+    }
+
     /// The least that a held coin must be worth to be moved, now or once fees are back to their usual level.
     pub(crate) fn least_worth_moving(&self) -> Amount {
         let usual = self.planner.patience.usual_rate().map(|it| self.params.clamp(it + FeeRate::per_vb(1)));

@@ -118,6 +118,10 @@ struct State {
     settlement: Settlement,
     accounts: Accounts,
     held: HeldDeposits,
+    #[serde(skip_deserializing)]
+    dust: crate::dust::CountedDust,
+    #[serde(skip_deserializing)]
+    late_through: Height,
     young: YoungCoins,
     withdrawals: Withdrawals,
     next_transfer: Sequence,

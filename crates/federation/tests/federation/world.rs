@@ -223,7 +223,7 @@ impl World {
                     (deposit.fee, sats(0))
                 }
                 Event::DepositReleased { deposit, .. } => {
-                    let paid = before.held_deposit(&deposit.outpoint).unwrap().deposit.fee;
+                    let paid = before.held_deposit(&deposit.outpoint).map_or(sats(0), |it| it.deposit.fee);
                     (deposit.fee - paid, sats(0))
                 }
                 Event::ReserveFunded { deposit } => (deposit.amount, sats(0)),

@@ -94,6 +94,7 @@ fn parts(view: &View, sequence: Sequence, amount: Amount) -> Vec<WithdrawalPart>
 
 pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
     let (state, txid) = (&view.state, deposit.outpoint.txid);
+    let height = view.index.last_height(&txid, deposit.height);
     Deposit {
         txid,
         vout: deposit.outpoint.vout,
@@ -101,11 +102,14 @@ pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: Dep
         fee: deposit.fee,
         account: deposit.account,
         epoch: deposit.epoch,
-        height: view.index.last_height(&txid, deposit.height),
+        height,
         orphaned: orphaned(state, &txid),
         status: if held.is_some() { DepositStatus::Held } else { DepositStatus::Credited },
         reason: held,
-        releasable: state.held_deposit(&deposit.outpoint).is_some_and(|held| state.is_releasable(held)),
+        releasable: match state.held_deposit(&deposit.outpoint) {
+            Some(recorded) => state.is_releasable(recorded),
+            None => held.is_some() && state.is_dust_releasable(&deposit.outpoint, deposit.epoch, height),
+        },
         released: release.is_some(),
     }
 }

@@ -24,7 +24,7 @@ pub(super) fn frozen(books: &Books) -> Option<String> {
 
 /// The message of the alarm `deposits_held`.
 pub(super) fn held(state: &State, books: &Books) -> Option<String> {
-    let count = Some(books.held.count).filter(|count| *count > 0)?;
+    let count = Some(books.held.count - state.late_deposits_on_time()).filter(|count| *count > 0)?;
     let needs = in_words(state.needs_of_retired_keys().iter()).map(|words| format!(" {words}"));
     Some(format!("Deposits that wait for the custodians: {count}.{}", needs.unwrap_or_default()))
 }

@@ -185,6 +185,8 @@ fn summary(action: &Action, today: &Committee) -> String {
             [(deposit, account)] => format!("Credit the held deposit {deposit} to {}", AccountName(account)),
             _ => format!("Credit {} held deposits", releases.len()),
         },
+        Action::ReleaseLate(height) => format!("Credit all late deposits up to block {height}"),
+        Action::ReleaseDust(all) => format!("Credit held dust: {}", all.len()),
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
         Action::Disburse { account, amount } => {

@@ -67,6 +67,15 @@ pub struct AlarmQuery {
     pub allow_old: Option<bool>,
 }
 
+/// How much a proof may leave out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ProofQuery {
+    /// The ceremony of a committee that the client has seen proven. The proof leaves out the votes that led up to it.
+    #[param(value_type = Option<u64>)]
+    pub since: Option<federation::CeremonyId>,
+}
+
 /// What a client can check with the genesis file alone.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct EncodedProof {

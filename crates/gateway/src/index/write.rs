@@ -151,7 +151,11 @@ impl<'a> Batch<'a> {
 
     fn release(&mut self, number: u64, deposit: &Deposit, account: Key) -> Result<()> {
         let key = held_number_key(&deposit.outpoint);
-        let old_number = self.get(&key)?.expect("only held deposits are released");
+        // An index that began at a snapshot lacks the dust that the state had only counted.
+        let Some(old_number) = self.get(&key)? else {
+            self.add_deposit(number, &Deposit { account: Some(account), ..deposit.clone() }, None);
+            return Ok(());
+        };
         let held: DepositRecord = self.get(&DepositList::All.key(old_number))?.expect("it has a number");
         let named = held.deposit.account;
         self.changes.extend([(key, None), (DepositList::Held.key(old_number), None)]);

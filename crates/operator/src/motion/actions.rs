@@ -50,7 +50,24 @@ impl Rotation {
 }
 
 /// Releases each held deposit to the account beside it, or else to the account in its memo.
-pub fn release(state: &State, deposits: impl IntoIterator<Item = (OutPoint, Option<Key>)>) -> Result<Action> {
+pub async fn release(
+    state: &State,
+    gateways: &gateway::Client,
+    deposits: Vec<(OutPoint, Option<Key>)>,
+) -> Result<Action> {
+    let is_recorded = |(deposit, _): &&(OutPoint, _)| state.held_deposit(deposit).is_some();
+    let mut dust = Vec::new();
+    for &(deposit, account) in deposits.iter().filter(|it| state.has_counted_dust() && !is_recorded(it)) {
+        dust.push(super::dust::look_up(gateways, deposit, account).await?);
+    }
+    if let Some(first) = dust.first() {
+        ensure!(
+            dust.len() == deposits.len(),
+            "{} is dust that only gateways list: release such dust with a motion of its own",
+            first.outpoint
+        );
+        return Ok(Action::ReleaseDust(dust));
+    }
     let resolve = |(deposit, account): (OutPoint, Option<Key>)| {
         let named = state.held_deposit(&deposit).ok_or(Objection::NotHeld(deposit))?.deposit.account;
         let account = account.or(named).with_context(|| format!("{deposit} has no memo: give --account"))?;

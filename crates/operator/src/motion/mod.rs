@@ -8,6 +8,7 @@
 mod actions;
 mod amendment;
 mod approval;
+mod dust;
 mod preflight;
 mod proposal;
 mod review;
@@ -17,6 +18,7 @@ mod submit;
 pub use self::actions::{Rotation, abandon, check_fork, check_lost, last_common_block, release, release_all};
 pub use self::amendment::Changes;
 pub use self::approval::{Approval, Vote};
+pub use self::dust::check_dust;
 pub use self::preflight::preflight;
 pub use self::proposal::Proposal;
 pub use self::review::Review;

@@ -126,6 +126,12 @@ impl fmt::Display for Proposal {
                 writeln!(f, "  {deposit} to account {}", AccountName(*account))?;
             }
         }
+        if let Action::ReleaseDust(all) = &self.motion.action {
+            for dust in all {
+                let amount = sat(dust.amount.to_sat());
+                writeln!(f, "  {} of {amount} to account {}", dust.outpoint, AccountName(dust.account))?;
+            }
+        }
         writeln!(f, "Federation\t{}", self.federation)?;
         writeln!(f, "Basis\t{}", hex::encode(&self.basis.0))?;
         let Motion { expires, ceremony, action } = &self.motion;
@@ -160,6 +166,10 @@ pub(super) fn describe(motion: &Motion) -> String {
         Action::Abort => format!("Abort ceremony {}", motion.ceremony),
         Action::Resume { height } => format!("End the halt, and settle again from the block after {height}"),
         Action::Release(releases) => format!("Credit held deposits: {}", releases.len()),
+        Action::ReleaseLate(height) => {
+            format!("Credit all late deposits up to block {height} to the accounts that they name")
+        }
+        Action::ReleaseDust(all) => format!("Credit held dust: {}", all.len()),
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for lost deposit {txid}"),
         Action::Disburse { account, amount } => {

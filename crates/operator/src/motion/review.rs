@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bitcoin::OutPoint;
+use federation::books::Tally;
 use federation::governance::{Action, Motion};
 use federation::{Basis, Card, Committee, Digest, Key, State, Timestamp};
 use gateway::api::AccountName;
@@ -98,6 +99,22 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
         ],
         Action::Release(releases) => {
             releases.iter().map(|(deposit, account)| release(state, deposit, *account)).collect()
+        }
+        Action::ReleaseLate(height) => {
+            let (today, settled) = (state.late_through(), state.settled_height());
+            let covered: Tally = state.late_deposits(*height).map(|(held, _)| held.deposit.amount).collect();
+            vec![
+                format!("Late deposits are released through block: {today} -> {height}"),
+                format!(
+                    "That covers {} that are held now, with {}.",
+                    covered.count,
+                    sat(covered.amount.to_sat())
+                ),
+                format!("It also covers those in the next {} blocks.", height.since(settled)),
+            ]
+        }
+        Action::ReleaseDust(_) => {
+            vec!["The log takes your word for these. `custody motion check` compares them with your gateway's list.".into()]
         }
         Action::Pass { txid } => {
             let payout = &state.vault().flight_of(txid)?.planned;

@@ -5,6 +5,7 @@ mod answers;
 mod bank;
 mod bookmark;
 mod cursors;
+mod dust;
 mod liars;
 mod liquidity;
 mod outage;

@@ -1,0 +1,105 @@
+//! Held deposits that can never be worth moving. Anyone can make millions, so beyond the first few the state keeps only
+//! their totals, and gateways keep the list. The motion that releases one must therefore say what it was.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bitcoin::{Amount, OutPoint};
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Epoch, Event, Height, Key, KeyId, State,
+    books::{Tally, signed},
+    coin::{Coin, Deposit},
+    governance::{MAX_RELEASES, Objection},
+};
+
+/// With this many held deposits on record, further dust is only counted.
+pub const MAX_RECORDED: usize = 1_000;
+
+/// A held deposit that the state has only counted, as the custodians state it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dust {
+    /// Its name.
+    pub outpoint: OutPoint,
+    /// Its value.
+    pub amount: Amount,
+    /// The epoch of the address that it paid.
+    pub epoch: Epoch,
+    /// The height of its block.
+    pub height: Height,
+    /// The account to credit.
+    pub account: Key,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct CountedDust {
+    pub(crate) tallies: BTreeMap<KeyId, Tally>,
+    /// Every deposit that a motion has released by name. Only votes add to it.
+    pub(crate) released: OrdSet<OutPoint>,
+}
+
+impl CountedDust {
+    pub(crate) fn value(&self) -> Amount {
+        self.tallies.values().map(|tally| tally.amount).sum()
+    }
+
+    /// Takes one deposit off a tally, unless that cannot hold it.
+    fn take(&mut self, key: KeyId, amount: Amount) -> Option<()> {
+        let tally = self.tallies.get_mut(&key)?;
+        *tally = Tally { count: tally.count.checked_sub(1)?, amount: tally.amount.checked_sub(amount)? };
+        Some(())
+    }
+}
+
+impl State {
+    /// Whether any held deposit has no record.
+    pub fn has_counted_dust(&self) -> bool {
+        self.dust.tallies.values().any(|tally| tally.count > 0)
+    }
+
+    /// Whether a deposit of this amount that is held now gets no record.
+    pub(crate) fn is_only_counted(&self, amount: Amount) -> bool {
+        self.held.all.len() >= MAX_RECORDED && amount < self.params.min_deposit.min(self.least_ever_moved())
+    }
+
+    /// Whether the custodians could release this dust now, if it is as stated.
+    pub fn is_dust_releasable(&self, outpoint: &OutPoint, epoch: Epoch, height: Height) -> bool {
+        self.epoch(epoch).is_some()
+            && !self.is_halted()
+            && !self.vault.is_orphan(&outpoint.txid)
+            && self.settled_height().0.checked_sub(height.0) >= Some(self.params.seasoning_blocks)
+    }
+
+    /// The custodians vouch for what each deposit was. Whatever they state, the reserve pays no more than a disbursement could.
+    pub(crate) fn check_dust(&self, all: &[Dust]) -> Result<(), Objection> {
+        let count = BTreeSet::from_iter(all.iter().map(|dust| dust.outpoint)).len();
+        if count != all.len() || !(1..=MAX_RELEASES).contains(&count) {
+            return Err(Objection::ReleaseCount);
+        }
+        let (mut left, mut cost) = (self.dust.clone(), Amount::ZERO);
+        for &Dust { outpoint, amount, epoch, height, account } in all {
+            let is_other = self.held.get(&outpoint).is_some() || left.released.contains(&outpoint);
+            let key = self.epoch(epoch).filter(|_| !is_other && amount < self.params.min_deposit);
+            key.and_then(|record| left.take(record.key_id, amount)).ok_or(Objection::NotHeld(outpoint))?;
+            if !self.is_dust_releasable(&outpoint, epoch, height) {
+                return Err(Objection::NotMoved(outpoint));
+            }
+            account.point().ok_or(Objection::NoKey(account))?;
+            cost += amount - self.deposit_fee(amount);
+        }
+        if cost > self.disbursable() { Err(Objection::Reserve(self.disbursable())) } else { Ok(()) }
+    }
+
+    /// Its coin is left, at the reserve's expense. So no false statement can put a coin that does not exist into a sweep.
+    pub(crate) fn release_dust(&mut self, &Dust { outpoint, amount, epoch, height, account }: &Dust) {
+        let key = self.activated(epoch).key_id;
+        self.dust.take(key, amount).expect("the motion was checked");
+        self.dust.released.insert(outpoint);
+        let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account: None, epoch, height };
+        let deposit = self.credit(account, deposit);
+        self.reserve -= signed(amount);
+        self.emit(Event::DepositReleased { deposit, account });
+        self.emit(Event::CoinLeft { epoch, coin: Coin { amount, outpoint } });
+    }
+}

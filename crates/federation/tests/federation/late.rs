@@ -1,0 +1,82 @@
+//! One vote releases all late deposits up to a height.
+
+use federation::{Event, Height, Params, governance::Action, settlement::Memo};
+
+use crate::world::{BTC, World};
+
+const SEASONING: u64 = 5;
+const AMOUNT: u64 = 100_000;
+
+/// Every founder has been replaced.
+fn rotated() -> World {
+    let params = Params { seasoning_blocks: SEASONING, pool_coins: 20, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.rotate(4..8);
+    world.advance(50);
+    assert!(world.is_retired(0));
+    world
+}
+
+fn pay_late(world: &mut World, count: usize) {
+    world.pay(&world.address(0), &vec![AMOUNT; count], Some(Memo::Account(world.account())));
+}
+
+fn released(world: &World) -> usize {
+    world.count(|event| matches!(event, Event::DepositReleased { .. }))
+}
+
+#[test]
+fn one_vote_credits_each_late_deposit_once_and_no_other() {
+    let mut world = rotated();
+    let (before, memo) = (world.balance(world.account()), Some(Memo::Account(world.account())));
+    pay_late(&mut world, 600);
+    let too_small = world.state.params().min_deposit.to_sat() - 1;
+    for (amount, memo) in [(AMOUNT, None), (AMOUNT, Some(Memo::Reserve)), (too_small, memo)] {
+        world.pay(&world.address(0), &[amount], memo);
+    }
+    world.advance(1);
+    let through = world.tip();
+    pay_late(&mut world, 1);
+    world.advance(40);
+    assert_eq!(world.state.books().held.count, 604);
+    world.state = world.state.restore(&world.state.snapshot()).unwrap();
+    for _ in 0..2 {
+        world.vote(Action::ReleaseLate(through));
+        world.advance(2);
+        assert_eq!(world.balance(world.account()), before + 600 * AMOUNT);
+        assert_eq!((released(&world), world.state.books().held.count), (600, 4));
+    }
+}
+
+#[test]
+fn a_standing_order_waits_until_the_move_has_seasoned_and_can_be_taken_back() {
+    let mut world = rotated();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    pay_late(&mut world, 1);
+    let mut moved_at = None;
+    for _ in 0..40 {
+        world.advance(1);
+        let settled = world.state.settled_height();
+        if world.count(|event| matches!(event, Event::HeldMoved { .. })) > 0 {
+            moved_at.get_or_insert(settled);
+        }
+        assert_eq!(released(&world) == 1, moved_at.is_some_and(|moved| settled >= moved + SEASONING));
+        assert_eq!(world.state.late_deposits_on_time(), world.state.books().held.count);
+    }
+    assert_eq!(released(&world), 1);
+    world.vote(Action::ReleaseLate(Height(0)));
+    pay_late(&mut world, 1);
+    world.advance(40);
+    assert_eq!((released(&world), world.state.late_deposits_on_time()), (1, 0));
+}
+
+#[test]
+fn a_deposit_whose_move_nobody_signs_is_neither_credited_nor_on_time() {
+    let mut world = rotated();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    world.unsigned.extend([0, 1].map(federation::Epoch));
+    pay_late(&mut world, 1);
+    world.advance(60);
+    assert_eq!((released(&world), world.state.late_deposits_on_time()), (0, 0));
+    assert_eq!(world.state.books().held.count, 1);
+}
