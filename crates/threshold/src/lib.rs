@@ -14,6 +14,7 @@ mod hash;
 pub mod keygen;
 mod member_set;
 mod multiscalar;
+mod offsets;
 mod secret;
 pub mod signing;
 mod tweak;
@@ -29,6 +30,7 @@ pub use crate::arithmetic::{Arithmetic, UnknownArithmetic};
 pub use crate::batch::{Claim, Hints, verify_each};
 pub use crate::hash::tagged_hash;
 pub use crate::member_set::MemberSet;
+pub use crate::offsets::{find_offsets, keys_at};
 pub use crate::secret::{Secret, verify};
 
 /// The largest committee. BIP 445 stops here, because of an adaptive attack on larger ones.

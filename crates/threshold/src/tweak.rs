@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::curve::{Point, PublicScalar, negate_if};
 use crate::hash::tagged_hash;
+use crate::multiscalar::SMALL;
 
 /// `point = ±key + tweak·G`, where `key` is what the shares add up to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,13 +37,28 @@ impl TweakedKey {
         })
     }
 
+    /// The keys at these [offsets](crate::offsets): `ApplyTweak` in its x-only mode, many at a time.
+    pub fn at(self, offsets: &[u32]) -> Vec<Self> {
+        if offsets.iter().all(|offset| *offset == 0) {
+            return vec![self; offsets.len()];
+        }
+        let negate = self.point.has_odd_y();
+        let even = if negate { Point(self.point.0.negate(secp256k1::SECP256K1)) } else { self.point };
+        let key = |(sum, offset): (Option<Point>, &u32)| Self {
+            point: sum.expect("no threshold key is a small multiple of the generator"),
+            negated: self.negated != negate,
+            tweak: PublicScalar(Scalar::from(*offset) + self.public_part()),
+        };
+        SMALL.add_each(even, offsets).into_iter().zip(offsets).map(key).collect()
+    }
+
     /// The sign that shares take in a signature under this key's x-only form: `g · gacc`.
     pub fn share_sign(&self) -> Scalar {
         negate_if(self.negated != self.point.has_odd_y(), Scalar::ONE)
     }
 
     /// The public part of the signing key, which the coordinator adds: `g · tacc`.
-    pub fn offset(&self) -> Scalar {
+    pub fn public_part(&self) -> Scalar {
         negate_if(self.point.has_odd_y(), self.tweak.0)
     }
 }

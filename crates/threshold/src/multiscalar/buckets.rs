@@ -13,7 +13,9 @@ use k256::{
     elliptic_curve::{hazmat::FieldArithmetic, point::AffineCoordinates},
 };
 
-type Field = <Secp256k1 as FieldArithmetic>::FieldElement;
+use crate::curve::Point;
+
+pub(super) type Field = <Secp256k1 as FieldArithmetic>::FieldElement;
 
 /// Enough to make the inversion's share small, and few enough to stay in the cache.
 const PAIRS_PER_INVERSION: usize = 256;
@@ -21,8 +23,16 @@ const PAIRS_PER_INVERSION: usize = 256;
 /// A point of the curve other than infinity. Both coordinates have magnitude 1.
 #[derive(Clone, Copy)]
 pub(super) struct Finite {
-    x: Field,
-    y: Field,
+    pub x: Field,
+    pub y: Field,
+}
+
+impl From<Point> for Finite {
+    fn from(point: Point) -> Self {
+        let [x, y] = bytemuck::cast::<_, [[u8; 32]; 2]>(point.to_bytes())
+            .map(|bytes| Field::from_bytes(&bytes.into()).expect("a coordinate is in the field"));
+        Self { x, y }
+    }
 }
 
 impl Finite {

@@ -12,6 +12,8 @@ use crate::curve::Point;
 
 /// Made once, so it can be large.
 pub(crate) static GENERATOR: LazyLock<Table> = LazyLock::new(|| Table::new(Point::generator(), 9));
+/// The same for factors of 32 bits.
+pub(crate) static SMALL: LazyLock<Table> = LazyLock::new(|| Table::for_bits(Point::generator(), 9, 32));
 
 /// For each place of a scalar in base 2^`width`, the point times each digit from 1 to half the base.
 pub(crate) struct Table {
@@ -22,8 +24,12 @@ pub(crate) struct Table {
 impl Table {
     /// A greater `width`, of 9 at most, takes longer to make and less time to use.
     pub fn new(point: Point, width: usize) -> Self {
+        Self::for_bits(point, width, 256)
+    }
+
+    fn for_bits(point: Point, width: usize, bits: usize) -> Self {
         let (mut unit, mut multiples) = (point.to_projective(), Vec::new());
-        for _place in 0..256 / width + 1 {
+        for _place in 0..bits / width + 1 {
             multiples
                 .extend(std::iter::successors(Some(unit), |sum| Some(sum + &unit)).take(1 << (width - 1)));
             unit = multiples[multiples.len() - 1].double();
@@ -35,14 +41,28 @@ impl Table {
 
     /// The point times each scalar, with `None` for infinity.
     pub fn times_each(&self, scalars: &[Scalar]) -> Vec<Option<Point>> {
+        to_points(self.sums(None, scalars.iter().copied()))
+    }
+
+    /// `start` plus the point times each factor.
+    pub fn add_each(&self, start: Point, factors: &[u32]) -> Vec<Option<Point>> {
+        to_points(self.sums(Some(start.into()), factors.iter().map(|factor| (*factor).into())))
+    }
+
+    pub(super) fn sums(&self, start: Option<Finite>, scalars: impl ExactSizeIterator<Item = Scalar>) -> Vec<Option<Finite>> {
         let mut products = Buckets::new(scalars.len());
-        for (index, scalar) in scalars.iter().enumerate() {
+        for (index, scalar) in scalars.enumerate() {
+            start.into_iter().for_each(|start| products.put(index, start));
             let rows = self.multiples.chunks(1 << (self.width - 1));
-            for (row, digit) in rows.zip(signed_digits(scalar, self.width)).filter(|it| it.1 != 0) {
+            for (row, digit) in rows.zip(signed_digits(&scalar, self.width)).filter(|it| it.1 != 0) {
                 let multiple = row[digit.unsigned_abs() as usize - 1];
                 products.put(index, if digit > 0 { multiple } else { multiple.negated() });
             }
         }
-        products.sums().into_iter().map(|product| Point::from_affine(&product?.to_affine())).collect()
+        products.sums()
     }
+}
+
+fn to_points(sums: Vec<Option<Finite>>) -> Vec<Option<Point>> {
+    sums.into_iter().map(|sum| Point::from_affine(&sum?.to_affine())).collect()
 }

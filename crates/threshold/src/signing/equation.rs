@@ -14,11 +14,8 @@ use crate::curve::{Point, SecretScalar, negate_if};
 use crate::hash::Hasher;
 use crate::tweak::TweakedKey;
 
-/// What the messages of one session have in common: the key and the signers.
+/// What the messages of one session have in common: the signers.
 pub(super) struct Binder {
-    key: [u8; 32],
-    /// Whether shares are negated. A key and its negation have the same x, and must not have the same coefficient.
-    is_negated: bool,
     coefficient: Hasher,
     challenge: Hasher,
 }
@@ -30,55 +27,55 @@ pub(super) struct Equation {
     b: Scalar,
     /// The signature's nonce point.
     pub r: Point,
-    /// BIP 340's challenge.
-    e: Scalar,
+    /// BIP 340's challenge, with the sign that shares take under this message's key: `e · g · gacc`.
+    share_factor: Scalar,
+    /// What the key's tweaks add to the signature: `e · g · tacc`.
+    public_part: Scalar,
 }
 
 impl Binder {
-    pub fn new(key: &TweakedKey, signers: &SignerSet) -> Self {
+    pub fn new(signers: &SignerSet) -> Self {
         let count = Hasher::new("BIP0445/noncecoef").with((signers.members().len() as u32).to_be_bytes());
         Self {
-            key: key.point.x(),
-            is_negated: key.share_sign() != Scalar::ONE,
             coefficient: signers.members().iter().map(|signer| signer.to_bytes()).fold(count, Hasher::with),
             challenge: Hasher::new("BIP0340/challenge"),
         }
     }
 
-    /// `GetSessionValues` for each message. The result is the same whatever `hints` holds.
-    pub fn equations(
+    /// `GetSessionValues` for each message, under its own key. The result is the same whatever `hints` holds.
+    pub fn equations<M: AsRef<[u8]>>(
         &self,
         nonces: &[AggregateNonce],
-        messages: &[impl AsRef<[u8]>],
+        messages: &[(TweakedKey, M)],
         hints: &[Point],
     ) -> Vec<Equation> {
         let coefficients: Vec<_> =
-            zip(nonces, messages).map(|(nonce, message)| self.coefficient(nonce, message.as_ref())).collect();
+            zip(nonces, messages).map(|(nonce, (key, message))| self.coefficient(nonce, key, message.as_ref())).collect();
         let points = hints::nonce_points(arithmetic(), hints, nonces, &coefficients);
-        let equation = |((b, r), message): ((_, Point), _)| Equation {
-            b,
-            r,
-            e: self.challenge.clone().with(r.x()).with(self.key).with(message).scalar(),
+        let equation = |((b, r), (key, message)): ((_, Point), &(TweakedKey, M))| {
+            let e = self.challenge.clone().with(r.x()).with(key.point.x()).with(message).scalar();
+            Equation { b, r, share_factor: e * key.share_sign(), public_part: e * key.public_part() }
         };
         zip(coefficients, points).zip(messages).map(equation).collect()
     }
 
-    fn coefficient(&self, nonce: &AggregateNonce, message: &[u8]) -> Scalar {
-        let hasher = self.coefficient.clone().with(nonce.compressed().as_flattened()).with(self.key);
-        hasher.with([u8::from(self.is_negated)]).with(message).scalar()
+    fn coefficient(&self, nonce: &AggregateNonce, key: &TweakedKey, message: &[u8]) -> Scalar {
+        let hasher = self.coefficient.clone().with(nonce.compressed().as_flattened()).with(key.point.x());
+        // A key and its negation have the same x, and must not have the same coefficient.
+        hasher.with([u8::from(key.share_sign() != Scalar::ONE)]).with(message).scalar()
     }
 }
 
 impl Equation {
-    /// `Sign`, given the share times its weight and sign. Consumes the nonce: a second use would reveal the share.
+    /// `Sign`, given the share times its weight. Consumes the nonce: a second use would reveal the share.
     pub fn sign(&self, nonce: SecretNonce, weighted_share: &SecretScalar) -> Scalar {
-        negate_if(self.r.has_odd_y(), *nonce.bind(&self.b).expose()) + self.e * weighted_share.expose()
+        negate_if(self.r.has_odd_y(), *nonce.bind(&self.b).expose()) + self.share_factor * weighted_share.expose()
     }
 
-    /// `PartialSigVerify`, where `weight` includes the share's sign.
+    /// `PartialSigVerify`.
     pub fn accepts(&self, partial: Scalar, nonce: &PublicNonce, share: Point, weight: Scalar) -> bool {
         let sign = negate_if(self.r.has_odd_y(), Scalar::ONE);
-        let terms = [(nonce.0[0], sign), (nonce.0[1], sign * self.b), (share, self.e * weight)];
+        let terms = [(nonce.0[0], sign), (nonce.0[1], sign * self.b), (share, self.share_factor * weight)];
         ProjectivePoint::lincomb_vartime(&terms.map(|(point, scalar)| (point.to_projective(), scalar)))
             == ProjectivePoint::mul_by_generator_vartime(&partial)
     }
@@ -88,13 +85,13 @@ impl Equation {
         let sign = negate_if(self.r.has_odd_y(), Scalar::ONE);
         let [first, second] =
             nonces.0.map(|sum| sum.map_or(ProjectivePoint::IDENTITY, |it| it.to_projective()));
-        ProjectivePoint::lincomb_vartime(&[(first, sign), (second, sign * self.b), (shares, self.e)])
+        ProjectivePoint::lincomb_vartime(&[(first, sign), (second, sign * self.b), (shares, self.share_factor)])
             == ProjectivePoint::mul_by_generator_vartime(&partials)
     }
 
     /// `PartialSigAgg`.
-    pub fn aggregate(&self, key: &TweakedKey, partials: impl Iterator<Item = Scalar>) -> schnorr::Signature {
-        let s = partials.sum::<Scalar>() + self.e * key.offset();
+    pub fn aggregate(&self, partials: impl Iterator<Item = Scalar>) -> schnorr::Signature {
+        let s = partials.sum::<Scalar>() + self.public_part;
         schnorr::Signature::from_slice([self.r.x(), s.to_bytes().into()].as_flattened()).expect("64 bytes")
     }
 }

@@ -30,9 +30,34 @@ pub use signer::sign;
 use self::nonce::AggregateNonce;
 use crate::MemberIndex;
 use crate::curve::{Point, PublicScalar};
+use crate::keygen::GroupKey;
+use crate::tweak::TweakedKey;
 
 /// The most messages in a request that can be decoded.
 pub const MAX_MESSAGES: usize = 2_048;
+
+/// What is signed, and under which key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// BIP 340's message.
+    pub digest: [u8; 32],
+    /// The signature is for the key [at this offset](crate::keys_at) from the output key.
+    pub offset: u32,
+}
+
+/// A message for the output key itself.
+impl From<[u8; 32]> for Message {
+    fn from(digest: [u8; 32]) -> Self {
+        Self { digest, offset: 0 }
+    }
+}
+
+/// Each message's own key, and its digest.
+fn with_keys(key: &GroupKey, messages: &[impl Into<Message> + Copy]) -> Vec<(TweakedKey, [u8; 32])> {
+    let (offsets, digests): (Vec<_>, Vec<_>) =
+        messages.iter().map(|it| (*it).into()).map(|Message { digest, offset }| (offset, digest)).unzip();
+    key.output.at(&offsets).into_iter().zip(digests).collect()
+}
 
 /// What a coordinator sends to every signer of a session. It holds neither the messages nor the key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

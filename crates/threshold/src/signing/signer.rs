@@ -2,19 +2,19 @@
 
 use super::equation::Binder;
 use super::signer_set::SignerSet;
-use super::{Answer, Error, Request, SecretNonce};
+use super::{Answer, Error, Message, Request, SecretNonce, with_keys};
 use crate::curve::{PublicScalar, SecretScalar};
 use crate::keygen::{GroupKey, Share};
 
 /// Answers a request, for `messages` that the signer has worked out for itself.
 ///
 /// Consumes the nonces, one for each message and in their order, even if it fails. Whatever the coordinator put
-/// in the request, the answer helps to sign nothing but these messages under this key.
+/// in the request, the answer helps to sign nothing but these messages under their keys.
 pub fn sign(
     share: &Share,
     key: &GroupKey,
     request: &Request,
-    messages: &[[u8; 32]],
+    messages: &[impl Into<Message> + Copy],
     nonces: Vec<SecretNonce>,
 ) -> Result<Answer, Error> {
     let signers = SignerSet::new(key, &request.signers)?;
@@ -29,8 +29,8 @@ pub fn sign(
         return Err(Error::WrongCount(share.member));
     }
 
-    let equations = Binder::new(&key.output, &signers).equations(&request.nonces, messages, &request.hints);
-    let weight = signers.weight(share.member) * key.output.share_sign();
+    let equations = Binder::new(&signers).equations(&request.nonces, &with_keys(key, messages), &request.hints);
+    let weight = signers.weight(share.member);
     let weighted_share = SecretScalar::new(weight * share.scalar.expose());
     let partials =
         equations.iter().zip(nonces).map(|(equation, nonce)| equation.sign(nonce, &weighted_share));

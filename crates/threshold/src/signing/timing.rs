@@ -43,7 +43,7 @@ fn equation() -> Equation {
     let key = lone_member().0;
     let request = session(&key, 1).0.request().clone();
     let signers = SignerSet::new(&key, &request.signers).unwrap();
-    Binder::new(&key.output, &signers).equations(&request.nonces, &[MESSAGE], &[])[0]
+    Binder::new(&signers).equations(&request.nonces, &[(key.output, MESSAGE)], &[])[0]
 }
 
 /// A tiny secret or a random one, with the same work to make either.

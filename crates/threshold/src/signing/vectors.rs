@@ -142,7 +142,7 @@ impl<'a> Case<'a> {
         let key = self.key()?;
         let signers = SignerSet::new(&key, &self.signers()).unwrap();
         let equations =
-            Binder::new(&key.output, &signers).equations(&[self.aggregate_nonce()?], &[self.message()], &[]);
+            Binder::new(&signers).equations(&[self.aggregate_nonce()?], &[(key.output, self.message())], &[]);
         Ok((key, signers, equations[0]))
     }
 
@@ -157,8 +157,8 @@ impl<'a> Case<'a> {
             answer.map_err(|error| self.in_their_words(error))?.0[0].0
         } else {
             // Our API takes only 32-byte messages, but the equations under it take any.
-            let (key, signers, equation) = self.session()?;
-            let weight = signers.weight(share.member) * key.output.share_sign();
+            let (_, signers, equation) = self.session()?;
+            let weight = signers.weight(share.member);
             equation.sign(self.secret_nonce()?, &SecretScalar::new(weight * share.scalar.expose()))
         };
         Ok(hex::encode_upper(partial.to_bytes()).into())
@@ -167,7 +167,7 @@ impl<'a> Case<'a> {
     fn accepts(self, signer_index: usize, partial: &Value) -> Outcome<bool> {
         let ((key, signers, equation), signer) = (self.session()?, self.signers()[signer_index]);
         let (nonce, share) = (self.public_nonces()?[signer_index], key.verification_share(signer).unwrap());
-        let weight = signers.weight(signer) * key.output.share_sign();
+        let weight = signers.weight(signer);
         let partial = PublicScalar::from_bytes(&array(text(partial)));
         Ok(partial.is_some_and(|partial| equation.accepts(partial.0, &nonce, share, weight)))
     }
@@ -252,7 +252,7 @@ fn bip445_aggregation() {
             Ok(PublicScalar::from_bytes(&array(text(partial))).ok_or(blame(Some(index), "psig"))?.0)
         };
         let partials: Outcome<Vec<Scalar>> = list(&case.case["psigs"]).iter().enumerate().map(read).collect();
-        let (key, _, equation) = case.session()?;
-        Ok(hex::encode_upper(equation.aggregate(&key.output, partials?.into_iter()).serialize()).into())
+        let (_, _, equation) = case.session()?;
+        Ok(hex::encode_upper(equation.aggregate(partials?.into_iter()).serialize()).into())
     });
 }
