@@ -80,9 +80,9 @@ impl Decision {
             Event::BlockSettled { hash, .. } => Self::Settled(*hash),
             Event::Halted { height, .. } => Self::Halted(*height),
             Event::DepositCredited { deposit, .. } => Self::Credited(deposit.outpoint, deposit.account),
-            Event::Accepted { request, .. } | Event::Transferred { request, .. } => {
-                named(request, Self::Accepted)
-            }
+            Event::Accepted { request, .. }
+            | Event::Transferred { request, .. }
+            | Event::AddressOpened { request, .. } => named(request, Self::Accepted),
             Event::Refused { request, .. } => named(request, Self::Refused),
             Event::Planned { transaction, .. } => Self::Planned(transaction.txid),
             _ => return None,

@@ -4,7 +4,7 @@ use bitcoin::{Amount, OutPoint};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Epoch, Height, Key};
+use crate::{AddressNumber, Epoch, Height, Key};
 
 /// An output of ours. Coins sort by amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -15,6 +15,16 @@ pub struct Coin {
     /// Where it is.
     #[schema(value_type = String)]
     pub outpoint: OutPoint,
+    /// Which of its key's addresses it is at. Events of rules 2 lack this.
+    #[serde(default)]
+    pub number: AddressNumber,
+}
+
+impl Coin {
+    /// A coin at a key's own address.
+    pub fn new(amount: Amount, outpoint: OutPoint) -> Self {
+        Self { amount, outpoint, number: AddressNumber(0) }
+    }
 }
 
 /// A payment to one of our addresses, in a settled block.
@@ -30,12 +40,28 @@ pub struct Deposit {
     /// What the reserve has taken of that. A held one whose coin is kept apart pays when it is released.
     #[schema(value_type = u64)]
     pub fee: Amount,
-    /// The account in its memo.
+    /// The account in its memo, or its address's owner.
     pub account: Option<Key>,
     /// The epoch of the address that it paid.
     pub epoch: Epoch,
     /// The height of its block.
     pub height: Height,
+    /// The number of the address that it paid. Events of rules 2 lack this.
+    #[serde(default)]
+    pub number: AddressNumber,
+}
+
+impl Deposit {
+    /// The coin that it made.
+    pub fn coin(&self) -> Coin {
+        Coin { amount: self.amount, outpoint: self.outpoint, number: self.number }
+    }
+}
+
+/// The output key of each of these coins under an epoch's key.
+pub(crate) fn output_keys<'a>(key: Key, coins: impl IntoIterator<Item = &'a Coin>) -> Vec<Key> {
+    let numbers: Vec<_> = coins.into_iter().map(|coin| coin.number).collect();
+    key.at_each(&numbers).expect("a ceremony has made the key")
 }
 
 pub(crate) fn value_of(coins: &[Coin]) -> Amount {

@@ -96,10 +96,19 @@ impl State {
         let key = self.activated(epoch).key_id;
         self.dust.take(key, amount).expect("the motion was checked");
         self.dust.released.insert(outpoint);
-        let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account: None, epoch, height };
+        let coin = Coin::new(amount, outpoint);
+        let deposit = Deposit {
+            outpoint,
+            amount,
+            fee: Amount::ZERO,
+            account: None,
+            epoch,
+            height,
+            number: coin.number,
+        };
         let deposit = self.credit(account, deposit);
         self.reserve -= signed(amount);
         self.emit(Event::DepositReleased { deposit, account });
-        self.emit(Event::CoinLeft { epoch, coin: Coin { amount, outpoint } });
+        self.emit(Event::CoinLeft { epoch, coin });
     }
 }

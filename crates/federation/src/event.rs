@@ -166,6 +166,14 @@ pub enum Event {
     },
     /// Members and custodians have cut the log, and so begun this term. The next volume opens with it.
     Cut { term: crate::Term },
+    /// A request has opened the address with this `number`. Payments to it are credited to `owner`, under any key.
+    AddressOpened {
+        request: Request,
+        owner: Key,
+        number: crate::AddressNumber,
+        #[schema(value_type = u64)]
+        fee: Amount,
+    },
 }
 
 impl Event {
@@ -174,6 +182,7 @@ impl Event {
         match self {
             Self::Accepted { request, .. }
             | Self::Transferred { request, .. }
+            | Self::AddressOpened { request, .. }
             | Self::Refused { request, .. } => Some(request),
             _ => None,
         }

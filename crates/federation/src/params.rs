@@ -61,6 +61,9 @@ pub struct Params {
     pub block_vbytes: u64,
     /// Smaller deposits are held as dust. It must cover its own sweeping at `max_fee_rate`.
     pub min_deposit: Amount,
+    /// Members watch further deposit addresses this many at a time, and take at most one such step for each ledger block.
+    #[serde(default = "usual_address_step")]
+    pub address_step: u64,
     /// What an account pays the reserve for each withdrawal, whatever the market.
     pub withdrawal_fee: Amount,
     /// Withdrawals and deposits also pay this share of the ledger fees that they cause. With 0 the reserve pays them all.
@@ -108,6 +111,10 @@ pub struct Params {
     pub log_bytes_per_s: u64,
 }
 
+fn usual_address_step() -> u64 {
+    65_536
+}
+
 fn usual_sweep_patience() -> u64 {
     SWEEP_PATIENCE_BLOCKS
 }
@@ -128,6 +135,7 @@ impl Default for Params {
             block_interval_ms: 1_000,
             block_vbytes: 1_000_000,
             min_deposit: Amount::from_sat(30_000),
+            address_step: 256,
             withdrawal_fee: Amount::from_sat(1_000),
             // Off here, which gives a devnet flat fees and trusts its depositors. `genesis assemble` chooses 125, and
             // only regtest may have less than 100. In a simulated year the reserve lost 178 BTC with 0 and gained 20
@@ -187,7 +195,13 @@ impl Params {
     /// What `genesis assemble` chooses: these settings, and for the rest what suits the ledger that they describe.
     pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
         let (fee_cover_percent, sweep_patience_blocks) = (FEE_COVER_PERCENT, SWEEP_PATIENCE_BLOCKS);
-        let chosen = Self { fee_cover_percent, sweep_patience_blocks, ..Self::default() }.with(settings)?;
+        let chosen = Self {
+            fee_cover_percent,
+            sweep_patience_blocks,
+            address_step: usual_address_step(),
+            ..Self::default()
+        }
+        .with(settings)?;
         let min_deposit = chosen.min_deposit.max(chosen.least_min_deposit());
         // Every rewind that custodians can vote for then loses its deposits and no more.
         Self { seasoning_blocks: chosen.reorg_memory_blocks, min_deposit, ..chosen.paced() }.with(settings)
@@ -248,6 +262,7 @@ impl Params {
             ("seasoning_blocks", self.seasoning_blocks, 0, 10_000),
             ("block_interval_ms", self.block_interval_ms, 0, DAY_MS),
             ("block_vbytes", self.block_vbytes, 2_000, 8_000_000),
+            ("address_step", self.address_step, 1, 1 << 25),
             ("withdrawal_fee", self.withdrawal_fee.to_sat(), 0, coin),
             ("fee_cover_percent", self.fee_cover_percent, 0, MAX_FEE_COVER_PERCENT),
             ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),

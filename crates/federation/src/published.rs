@@ -8,9 +8,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize};
-use threshold::{Claim, Hints};
 
-use crate::{Key, PlanNumber, Planned, State, vault::Flight};
+use crate::{Key, PlanNumber, State, vault::Flight};
 
 /// What the log has of one transaction's signatures.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,7 +26,7 @@ impl State {
             return;
         }
         self.vault.update(number, |Flight { planned, published, .. }| {
-            if are_valid(planned, signatures) {
+            if planned.is_signed_by(signatures) {
                 published.signatures = Some(Arc::new(signatures.to_vec()));
             } else {
                 published.liars.insert(*author);
@@ -51,15 +50,4 @@ impl State {
         let flight = self.vault.flight(number);
         flight.is_some_and(|it| self.wants_signatures(it) && !it.published.liars.contains(author))
     }
-}
-
-fn are_valid(planned: &Planned, signatures: &[Signature]) -> bool {
-    if signatures.len() != planned.inputs.len() {
-        return false;
-    }
-    let claim =
-        |(message, &signature)| Claim { key: planned.signer_key.0, message, signature, hints: Hints::NONE };
-    let claims: Vec<Claim> =
-        planned.sighashes(0..signatures.len()).into_iter().zip(signatures).map(claim).collect();
-    !threshold::verify_each(&claims).contains(&false)
 }

@@ -58,6 +58,8 @@ pub enum Deferral {
     AwaitingSignatures,
     #[error("the ledger asks more than `max_fee_rate`, so no payout would be mined")]
     FeesTooHigh,
+    #[error("no more addresses can be opened until the members have agreed on another ledger block")]
+    AwaitingBlock,
 }
 
 /// Why a deposit was not credited.
@@ -68,7 +70,7 @@ pub enum HoldReason {
     Late,
     /// It paid a key that had not been activated when its block settled.
     Early,
-    /// Its transaction has no memo.
+    /// Its transaction has no memo, or its address has not been opened.
     NoMemo,
     /// It is below `min_deposit`.
     Dust,

@@ -1,4 +1,4 @@
-//! A depositor's request: to withdraw, or to [transfer](crate::transfers) to another account.
+//! A depositor's request: to withdraw, to [transfer](crate::transfers) to another account, or to open an [address](crate::addresses).
 
 use std::{fmt, str::FromStr};
 
@@ -93,6 +93,11 @@ impl Request {
     /// The account that is paid, if this is a transfer.
     pub fn payee(&self) -> Option<Key> {
         Memo::parse(&self.script)?.account()
+    }
+
+    /// The owner of the new address, if this is an opening.
+    pub fn opens(&self) -> Option<Key> {
+        crate::addresses::owner_in(&self.script)
     }
 
     /// What the account signs. It covers the whole request, so it also tells two uses of one id apart.

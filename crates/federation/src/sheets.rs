@@ -289,6 +289,9 @@ impl State {
                 | Event::Transferred { request, sequence, fee, .. } => {
                     (request, Fate::Accepted(*sequence, *fee))
                 }
+                Event::AddressOpened { request, number, fee, .. } => {
+                    (request, Fate::Accepted(Sequence(number.0.into()), *fee))
+                }
                 Event::Refused { request, reason, price } => (request, Fate::Refused(*reason, *price)),
                 _ => continue,
             };

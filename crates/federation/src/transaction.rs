@@ -14,9 +14,13 @@ use bitcoin::{
     transaction::Version,
 };
 use serde::{Deserialize, Serialize};
+use threshold::{Claim, Hints, signing::Message};
 use utoipa::ToSchema;
 
-use crate::{Epoch, Height, Key, PlanNumber, Sequence, Term, Uptime, coin::Coin};
+use crate::{
+    Epoch, Height, Key, PlanNumber, Sequence, Term, Uptime,
+    coin::{Coin, output_keys},
+};
 
 /// The least that a taproot output may hold.
 pub const DUST: Amount = Amount::from_sat(330);
@@ -162,14 +166,37 @@ impl Planned {
         }
     }
 
+    /// The output key of each input.
+    pub fn input_keys(&self) -> Vec<Key> {
+        output_keys(self.signer_key, &self.inputs)
+    }
+
     /// The message to sign for each of these inputs: BIP 341's, for the key path with the default hash type.
     pub fn sighashes(&self, inputs: Range<usize>) -> Vec<[u8; 32]> {
-        let script = self.signer_key.script();
-        let spent: Vec<TxOut> = self
-            .inputs
-            .iter()
-            .map(|coin| TxOut { value: coin.amount, script_pubkey: script.clone() })
-            .collect();
+        self.sighashes_under(&self.input_keys(), inputs)
+    }
+
+    /// The same, each with the address whose key must sign it.
+    pub fn messages(&self, inputs: Range<usize>) -> Vec<Message> {
+        let message = |(digest, coin): (_, &Coin)| Message { digest, offset: coin.number.0 };
+        self.sighashes(inputs.clone()).into_iter().zip(&self.inputs[inputs]).map(message).collect()
+    }
+
+    /// Whether these are valid signatures, one for each input.
+    pub fn is_signed_by(&self, signatures: &[Signature]) -> bool {
+        if signatures.len() != self.inputs.len() {
+            return false;
+        }
+        let keys = self.input_keys();
+        let messages = self.sighashes_under(&keys, 0..keys.len());
+        let claim = |((Key(key), message), &signature)| Claim { key, message, signature, hints: Hints::NONE };
+        let claims: Vec<Claim> = keys.into_iter().zip(messages).zip(signatures).map(claim).collect();
+        !threshold::verify_each(&claims).contains(&false)
+    }
+
+    fn sighashes_under(&self, keys: &[Key], inputs: Range<usize>) -> Vec<[u8; 32]> {
+        let output = |(coin, key): (&Coin, &Key)| TxOut { value: coin.amount, script_pubkey: key.script() };
+        let spent: Vec<TxOut> = self.inputs.iter().zip(keys).map(output).collect();
         let mut cache = SighashCache::new(self.unsigned());
         let sighash = |index| {
             let hash = cache.taproot_key_spend_signature_hash(
@@ -235,7 +262,7 @@ impl Planned {
     /// The coins that it makes for us.
     pub fn change_coins(&self) -> impl DoubleEndedIterator<Item = Coin> + ExactSizeIterator {
         let vout = |index| (self.payments.len() + index) as u32;
-        let coin = move |(index, &amount)| Coin { amount, outpoint: OutPoint::new(self.txid, vout(index)) };
+        let coin = move |(index, &amount)| Coin::new(amount, OutPoint::new(self.txid, vout(index)));
         self.change.iter().enumerate().map(coin)
     }
 

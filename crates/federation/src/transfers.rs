@@ -27,10 +27,7 @@ impl State {
             return Err(Refusal::Dust.into());
         }
         let fee = self.transfer_price(self.price_rate(), to);
-        if fee > request.max_fee.unwrap_or(self.params.withdrawal_fee) {
-            return Err(Rejection::Refused(Refusal::FeeTooLow, Some(fee)));
-        }
-        self.check_funds(request, fee)?;
+        self.check_price(request, fee)?;
         Ok(fee)
     }
 

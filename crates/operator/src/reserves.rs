@@ -106,7 +106,8 @@ pub async fn check(state: &State, ledger: &chain::Client, known: Tip) -> Result<
 /// is in flight again, so its inputs stand for its change.
 fn coins(state: &State) -> Vec<(Key, Coin)> {
     let undone = state.vault().flights().filter(|flight| flight.orphaned).map(|flight| &flight.planned);
-    let inputs = undone.flat_map(|planned| planned.inputs.iter().map(|coin| (planned.signer_key, *coin)));
+    let inputs =
+        undone.flat_map(|planned| planned.input_keys().into_iter().zip(planned.inputs.iter().copied()));
     let all = state.settled_coins().chain(inputs);
     all.filter(|(_, coin)| state.vault().flight_of(&coin.outpoint.txid).is_none()).collect()
 }

@@ -9,7 +9,7 @@ use federation::{
     Key, PlanNumber, Planned, State,
     ceremony::{Ceremony, Phase},
 };
-use threshold::keygen::GroupKey;
+use threshold::{keygen::GroupKey, signing::Message};
 
 use crate::{Lane, Refusal, Subject};
 
@@ -66,11 +66,11 @@ impl Mandate {
         is_within.then(|| Self { part, ..self.clone() }).ok_or(Refusal::BadRequest)
     }
 
-    /// The messages to sign.
-    pub fn messages(&self) -> Vec<[u8; 32]> {
+    /// The messages to sign, each with its coin's address number. No coordinator has a say in either.
+    pub fn messages(&self) -> Vec<Message> {
         match &self.planned {
-            Some(planned) => planned.sighashes(self.part.clone()),
-            None => vec![self.key.proving_message()],
+            Some(planned) => planned.messages(self.part.clone()),
+            None => vec![self.key.proving_message().into()],
         }
     }
 

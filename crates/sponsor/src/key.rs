@@ -110,7 +110,7 @@ mod tests {
         let secret = Secret::from_bytes(&<[u8; 32]>::from_hex(&"07".repeat(32)).unwrap()).unwrap();
         let key = HotKey::new(&secret);
         assert_eq!(*key.script(), ScriptBuf::new_p2tr(SECP256K1, secret.public(), None));
-        let coin = Coin { amount: Amount::from_sat(1_000), outpoint: OutPoint::null() };
+        let coin = Coin::new(Amount::from_sat(1_000), OutPoint::null());
         for count in [1, 2, 15, 300] {
             let coins = vec![coin; count];
             let spend = key.spend(&coins, vec![key.output(HOOK); count]).vsize() as u64;

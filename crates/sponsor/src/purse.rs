@@ -43,7 +43,7 @@ impl Purse {
     /// Takes the smallest coin that pays the bid, or else the largest ones. The coins of the child that it will
     /// `replace` count too.
     pub fn take(&mut self, bid: &Bid, replaced: &[Coin]) -> Option<Vec<Coin>> {
-        let least = Coin { amount: value_needed(bid, 1), outpoint: OutPoint::new(Txid::all_zeros(), 0) };
+        let least = Coin::new(value_needed(bid, 1), OutPoint::new(Txid::all_zeros(), 0));
         let own = replaced.iter().filter(|coin| **coin >= least).min();
         let coins = own.or(self.free.range(least..).next()).map(|coin| vec![*coin]).or_else(|| {
             let mut largest: Vec<Coin> =

@@ -85,7 +85,7 @@ impl Wallet {
     pub fn coins(&self) -> impl Iterator<Item = Coin> {
         let next = self.next_height();
         let mature = self.coins.iter().filter(move |(_, held)| held.mature_at <= next);
-        mature.map(|(&outpoint, held)| Coin { amount: held.amount, outpoint })
+        mature.map(|(&outpoint, held)| Coin::new(held.amount, outpoint))
     }
 
     /// Their sum.

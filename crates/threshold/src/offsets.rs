@@ -33,7 +33,9 @@ pub fn find_offsets(keys: &[[u8; 32]], max: u32, sought: &[[u8; 32]]) -> Vec<Opt
             .filter(|(_, offset)| (1..=max).contains(offset))
             .unzip();
         // P3: the table only suggests. An output is ours once we have derived its key, as signing will.
-        for ((place, offset), derived) in candidates.into_iter().zip(&offsets).zip(SMALL.add_each(key, &offsets)) {
+        for ((place, offset), derived) in
+            candidates.into_iter().zip(&offsets).zip(SMALL.add_each(key, &offsets))
+        {
             if derived.is_some_and(|derived| derived.x() == sought[place]) {
                 found[place].get_or_insert((index, *offset));
             }

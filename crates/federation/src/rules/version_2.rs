@@ -5,31 +5,29 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bitcoin::{Amount, BlockHash, Network, Txid};
+use bitcoin::{Amount, BlockHash, Network, OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Epoch, FeeRate, Height, Key, Params, PlanNumber, Position, Purpose, Rules, Sequence, Timestamp,
-    Uptime, Volume,
+    AddressNumber, Digest, Epoch, FeeRate, Height, Key, Params, PlanNumber, Position, Purpose, Rules,
+    Sequence, Timestamp, Uptime, Volume,
     accounts::Accounts,
     attestation::Attestations,
     basis::RecentBlocks,
+    books::Tally,
     ceremony::Ceremony,
     checkpoints::Checkpoints,
-    coin::Coin,
     decided::Decided,
-    deposits::HeldDeposits,
+    deposits::{HoldReason, Place},
     drain::Highs,
     epochs::Epochs,
     governance::Motions,
     outflow::Outflow,
     pause::Pause,
     published::Published,
-    seasoning::YoungCoins,
     settlement::{Chunk, Heard, Observation, Summary},
     sheets::Sheets,
     transaction::Payment,
-    vault::Pool,
 };
 
 /// The snapshot in today's encoding, unless it is damaged.
@@ -91,10 +89,8 @@ impl State {
         }
         let Settlement { recent, height: settled, standing, .. } = &mut self.settlement;
         recent.retain(|block| *standing != Standing::Running || block.height + old >= *settled);
-        let young =
-            self.held.all.clone().into_iter().filter(|(_, held)| held.deposit.height + old > *settled);
-        for (outpoint, held) in young {
-            self.held.all[&outpoint].usable_from = held.usable_from.max(held.deposit.height + new);
+        for held in self.held.all.values_mut().filter(|held| held.deposit.height + old > *settled) {
+            held.usable_from = held.usable_from.max(held.deposit.height + new);
         }
         self.params.seasoning_blocks = new;
     }
@@ -125,6 +121,8 @@ struct State {
     young: YoungCoins,
     withdrawals: Withdrawals,
     next_transfer: Sequence,
+    #[serde(skip_deserializing)]
+    owners: crate::owners::Owners,
     outflow: Outflow,
     pause: Pause,
     vault: Vault,
@@ -162,6 +160,10 @@ struct Settlement {
     halts: u64,
     resumed_at: Position,
     missing_and_frozen: [Amount; 2],
+    #[serde(skip_deserializing)]
+    watched_addresses: u32,
+    #[serde(skip_deserializing)]
+    has_stepped: bool,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -199,6 +201,53 @@ struct Withdrawals {
     backlogged: bool,
     #[serde(skip_serializing)]
     _unrelayed_inputs: u64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Coin {
+    amount: Amount,
+    outpoint: OutPoint,
+    #[serde(skip_deserializing)]
+    number: AddressNumber,
+}
+
+/// Its coins, and their value.
+type Pool = (Vec<Coin>, Amount);
+
+#[derive(Serialize, Deserialize)]
+struct YoungCoins {
+    coins: BTreeMap<(Height, OutPoint), (Epoch, Coin)>,
+    tallies: BTreeMap<Epoch, Tally>,
+    credits: BTreeMap<(Height, Key), Amount>,
+    credit_of: BTreeMap<Key, Amount>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct HeldDeposits {
+    all: BTreeMap<OutPoint, Held>,
+    to_move: Vec<Coin>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Held {
+    deposit: Deposit,
+    reason: HoldReason,
+    place: Place,
+    key: crate::KeyId,
+    usable_from: Height,
+    trail: Vec<Txid>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Deposit {
+    outpoint: OutPoint,
+    amount: Amount,
+    fee: Amount,
+    account: Option<Key>,
+    epoch: Epoch,
+    height: Height,
+    #[serde(skip_deserializing)]
+    number: AddressNumber,
 }
 
 /// Handles were in the pools too, so they become ordinary coins.

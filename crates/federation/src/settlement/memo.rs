@@ -4,7 +4,7 @@
 use bitcoin::{Script, ScriptBuf, Transaction, script::Instruction};
 use serde::{Deserialize, Serialize};
 
-use crate::Key;
+use crate::{AddressNumber, Key};
 
 /// Whom a deposit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,22 +13,25 @@ pub enum Memo {
     Reserve,
     /// A depositor.
     Account(Key),
+    /// The owner of the numbered address that it pays. No script says this.
+    Address(AddressNumber),
 }
 
 impl Memo {
     /// The account that it names.
     pub fn account(self) -> Option<Key> {
         match self {
-            Memo::Reserve => None,
+            Memo::Reserve | Memo::Address(_) => None,
             Memo::Account(account) => Some(account),
         }
     }
 
-    /// The `OP_RETURN` script that carries the memo.
+    /// The `OP_RETURN` script that carries the memo. That of a numbered address carries nothing.
     pub fn script(&self) -> ScriptBuf {
         let push = match self {
             Memo::Reserve => b"LL\x00".to_vec(),
             Memo::Account(account) => [&b"LL\x01"[..], &account.0].concat(),
+            Memo::Address(_) => Vec::new(),
         };
         ScriptBuf::new_op_return(
             bitcoin::script::PushBytesBuf::try_from(push).expect("it is 35 bytes at most"),
@@ -88,7 +91,7 @@ impl Note {
     }
 }
 
-/// The owners of `ours`, which are the places of a transaction's outputs to us, in order.
+/// The owners of `ours`, which are the places of a transaction's outputs to address 0 of our keys, in order.
 pub(super) fn owners(tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
     let notes = tx.output.iter().enumerate();
     let notes: Vec<_> = notes.filter_map(|(vout, it)| Some((vout, Note::read(&it.script_pubkey)?))).collect();

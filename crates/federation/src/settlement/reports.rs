@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bitcoin::BlockHash;
 use serde::{Deserialize, Serialize};
 
-use super::Summary;
+use super::{Summary, Watched};
 use crate::{
     Committee, Epoch, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
     sheets::SheetName, units::median,
@@ -51,8 +51,8 @@ pub struct Report {
     pub observation: Observation,
     /// The ledger has taken every payout with a lower number, apart from passed ones, even if it has dropped some since.
     pub relayed: PlanNumber,
-    /// How many watched keys `blocks` were scanned for. Votes count only if that is all of them.
-    pub watched_keys: u64,
+    /// What `blocks` were scanned for. Votes count only if that is [all that is watched](State::watched).
+    pub watched: Watched,
     /// How many epochs the member had seen activated when it asked its node for this tip. Votes count only if that is all
     /// of them, and so does the tip for a grace window.
     pub epochs: u64,
@@ -165,11 +165,9 @@ impl State {
 
     /// The summary at this height that a threshold of members votes for.
     pub(super) fn agreed_summary_at(&self, committee: &Committee, height: Height) -> Option<Summary> {
-        let watched_keys = self.watched_keys().len() as u64;
+        let watched = self.watched();
         let mut votes: BTreeMap<&Summary, usize> = BTreeMap::new();
-        for (_, report) in
-            self.reports_since_activation(committee).filter(|(_, it)| it.watched_keys == watched_keys)
-        {
+        for (_, report) in self.reports_since_activation(committee).filter(|(_, it)| it.watched == watched) {
             if let Some(summary) = report.blocks.iter().find(|summary| summary.height == height) {
                 *votes.entry(summary).or_default() += 1;
             }

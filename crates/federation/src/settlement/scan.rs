@@ -1,12 +1,12 @@
 //! What a ledger block holds for the federation. Every member computes this alone, and votes on its digest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::memo::{self, Flaw, Memo, Owner};
-use crate::{Digest, Height, Key, KeyId};
+use crate::{AddressNumber, Digest, Height, Key, KeyId};
 
 /// A chunk is then at most 19 kB, which hardly delays the payouts in the log block that carries it.
 pub const OUTPUTS_PER_CHUNK: usize = 250;
@@ -57,28 +57,58 @@ pub struct Summary {
     pub chunks: Vec<Digest>,
 }
 
-/// Finds every output to one of `watched`, which are the watched keys in the order of their ids.
-pub fn scan(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -> (Summary, Vec<Chunk>) {
+/// How much is watched. Both counts only ever grow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u64", into = "u64")]
+pub struct Watched {
+    /// How many keys.
+    pub keys: u32,
+    /// The last address number under each of them.
+    pub addresses: u32,
+}
+
+/// Reports in old proofs have one number here, the count of keys. So addresses go in its high half.
+impl From<Watched> for u64 {
+    fn from(Watched { keys, addresses }: Watched) -> Self {
+        u64::from(addresses) << 32 | u64::from(keys)
+    }
+}
+
+impl From<u64> for Watched {
+    fn from(both: u64) -> Self {
+        Self { keys: both as u32, addresses: (both >> 32) as u32 }
+    }
+}
+
+/// What a block is scanned for.
+#[derive(Clone, Debug)]
+pub struct Watchlist {
+    /// The keys, in the order of their ids.
+    pub keys: Vec<Key>,
+    /// The last address number under each of them.
+    pub addresses: u32,
+}
+
+/// Finds every output to a watched address. With millions of those it can take seconds, above all a process's first time.
+pub fn scan(block: &Block, height: Height, watched: &Watchlist) -> (Summary, Vec<Chunk>) {
     scan_with(block, height, watched, memo::owners)
 }
 
 /// The same, by the rule for memos that version 2 had. An audit needs it for the blocks that settled then.
-pub fn scan_as_version_2(block: &Block, height: Height, watched: impl Iterator<Item = Key>) -> Summary {
+pub fn scan_as_version_2(block: &Block, height: Height, watched: &Watchlist) -> Summary {
     scan_with(block, height, watched, memo::owners_in_version_2).0
 }
 
 /// Gives the owners of these outputs of a transaction, which are in order.
 type Reading = fn(&Transaction, &[usize]) -> Vec<Owner>;
 
-fn scan_with(
-    block: &Block,
-    height: Height,
-    watched: impl Iterator<Item = Key>,
-    reading: Reading,
-) -> (Summary, Vec<Chunk>) {
-    let keys: BTreeMap<Key, KeyId> = watched.zip((0..).map(KeyId)).collect();
+/// Our addresses, by their output keys.
+type Addresses = BTreeMap<Key, (KeyId, AddressNumber)>;
+
+fn scan_with(block: &Block, height: Height, watched: &Watchlist, reading: Reading) -> (Summary, Vec<Chunk>) {
+    let addresses = addresses_in(block, watched);
     let outputs: Vec<Output> =
-        block.txdata.iter().flat_map(|tx| scan_transaction(tx, &keys, reading)).collect();
+        block.txdata.iter().flat_map(|tx| scan_transaction(tx, &addresses, reading)).collect();
     let chunks: Vec<Chunk> = outputs
         .chunks(OUTPUTS_PER_CHUNK)
         .map(|outputs| Chunk { height, outputs: outputs.to_vec() })
@@ -88,22 +118,43 @@ fn scan_with(
     (Summary { height, hash, parent, time_s, chunks: digests }, chunks)
 }
 
-fn scan_transaction(tx: &Transaction, keys: &BTreeMap<Key, KeyId>, reading: Reading) -> Vec<Output> {
-    let key_at = |vout: usize| keys.get(&output_key(&tx.output[vout].script_pubkey)?).copied();
-    let (ours, keys): (Vec<_>, Vec<_>) =
-        (0..tx.output.len()).filter_map(|vout| Some((vout, key_at(vout)?))).unzip();
+/// The numbered addresses that a block pays, and each key's own.
+fn addresses_in(block: &Block, watched: &Watchlist) -> Addresses {
+    let own = watched.keys.iter().zip(0..).map(|(key, id)| (*key, (KeyId(id), AddressNumber(0))));
+    let mut addresses: Addresses = own.collect();
+    if watched.addresses > 0 {
+        let paid =
+            block.txdata.iter().flat_map(|tx| &tx.output).filter_map(|it| output_key(&it.script_pubkey));
+        let others: BTreeSet<Key> = paid.filter(|key| !addresses.contains_key(key)).collect();
+        let (keys, sought): (Vec<_>, Vec<_>) =
+            (watched.keys.iter().map(|it| it.0).collect(), others.iter().map(|it| it.0).collect());
+        for (other, found) in
+            others.into_iter().zip(threshold::find_offsets(&keys, watched.addresses, &sought))
+        {
+            addresses.extend(found.map(|(id, number)| (other, (KeyId(id as u64), AddressNumber(number)))));
+        }
+    }
+    addresses
+}
+
+fn scan_transaction(tx: &Transaction, addresses: &Addresses, reading: Reading) -> Vec<Output> {
+    let address_at = |vout: usize| addresses.get(&output_key(&tx.output[vout].script_pubkey)?).copied();
+    let ours: Vec<_> = (0..tx.output.len()).filter_map(|vout| Some((vout, address_at(vout)?))).collect();
     if ours.is_empty() {
         return Vec::new();
     }
-    let txid = tx.compute_txid();
-    let output = |((&vout, key), (memo, flaw)): ((&usize, KeyId), Owner)| Output {
-        outpoint: OutPoint::new(txid, vout as u32),
-        amount: tx.output[vout].value,
-        key,
-        memo,
-        flaw: if tx.is_coinbase() { Flaw::Coinbase } else { flaw },
+    // Memos say nothing of a numbered address, whatever else its transaction carries.
+    let unnumbered: Vec<_> = ours.iter().filter(|(_, (_, number))| number.0 == 0).map(|it| it.0).collect();
+    let (txid, mut owners) = (tx.compute_txid(), reading(tx, &unnumbered).into_iter());
+    let output = |(vout, (key, number)): (usize, (KeyId, AddressNumber))| {
+        let (memo, flaw) = match number.0 {
+            0 => owners.next().expect("each has an owner"),
+            _ => (Some(Memo::Address(number)), Flaw::None),
+        };
+        let flaw = if tx.is_coinbase() { Flaw::Coinbase } else { flaw };
+        Output { outpoint: OutPoint::new(txid, vout as u32), amount: tx.output[vout].value, key, memo, flaw }
     };
-    ours.iter().zip(keys).zip(reading(tx, &ours)).map(output).collect()
+    ours.into_iter().map(output).collect()
 }
 
 /// The key in a taproot output script.

@@ -41,7 +41,7 @@ fn statements_are_encoded_as_documented() {
         position: Position(5),
         observation,
         relayed: PlanNumber(6),
-        watched_keys: 1,
+        watched: 1.into(),
         epochs: 7,
         blocks,
         lost: None,

@@ -139,7 +139,7 @@ fn at_most_64_blocks_are_agreed_ahead_and_only_by_votes_that_fit() {
     (0..100).for_each(|_| world.mine());
     let agreed = world.state.agreed_height();
     let misfits: [fn(&mut Report); 2] =
-        [|it| it.watched_keys += 1, |it| it.blocks[0].parent = bitcoin::BlockHash::all_zeros()];
+        [|it| it.watched.keys += 1, |it| it.blocks[0].parent = bitcoin::BlockHash::all_zeros()];
     for edit in misfits {
         let mut report = world.honest_report();
         edit(&mut report);

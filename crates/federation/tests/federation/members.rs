@@ -41,7 +41,7 @@ impl Member {
 fn sign(
     key: &GroupKey,
     shares: &[(MemberIndex, Share)],
-    messages: &[[u8; 32]],
+    messages: &[impl Into<signing::Message> + Copy],
     rng: &mut ChaCha20Rng,
 ) -> Vec<Signature> {
     let (secret, public): (Vec<_>, Vec<_>) =
@@ -280,7 +280,7 @@ impl World {
             };
             Arc::new(self.members.iter().filter_map(share).take(threshold).collect())
         });
-        let (messages, mut rng) = (planned.sighashes(0..planned.inputs.len()), self.rng.clone());
+        let (messages, mut rng) = (planned.messages(0..planned.inputs.len()), self.rng.clone());
         (shares.len() == threshold).then(|| sign(ceremony.key().unwrap(), shares, &messages, &mut rng))
     }
 
@@ -310,9 +310,8 @@ impl World {
         Observation { tip: self.tip(), fee_rate: Some(self.market) }
     }
 
-    fn scan(&self, height: Height, keys: usize) -> (Summary, Vec<Chunk>) {
-        let watched = self.state.watched_keys().take(keys).map(|watched| watched.key);
-        scan(&self.chain[height.0 as usize - 1], height, watched)
+    fn scan(&self, height: Height) -> (Summary, Vec<Chunk>) {
+        scan(&self.chain[height.0 as usize - 1], height, &self.state.watchlist(self.state.watched_at(height)))
     }
 
     fn sight(&self, flight: &Flight) -> Sighting {
@@ -349,9 +348,9 @@ impl World {
             observation: self.observation(),
             relayed: unsigned.map_or(state.vault().next_number(), |flight| flight.planned.number),
             stuck: state.stuck_flights(&self.observation(), |flight| self.sight(flight)),
-            watched_keys: state.watched_keys().len() as u64,
+            watched: state.watched(),
             epochs: state.epoch_count(),
-            blocks: heights.map(|height| self.scan(Height(height), usize::MAX).0).collect(),
+            blocks: heights.map(|height| self.scan(Height(height)).0).collect(),
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),
             sheet: state.wanted_sheet(),
@@ -373,11 +372,9 @@ impl World {
         }
     }
 
-    /// A block may have been agreed before the newest keys were watched, so each earlier set is tried too.
     pub fn post_chunks(&mut self) {
         let find = |(block, digest): (&Summary, &Digest)| {
-            let counts = (0..=self.state.watched_keys().len()).rev();
-            counts.flat_map(|keys| self.scan(block.height, keys).1).find(|chunk| chunk.digest() == *digest)
+            self.scan(block.height).1.into_iter().find(|chunk| chunk.digest() == *digest)
         };
         let mined = self.state.wanted_chunks().filter(|(block, _)| block.height <= self.tip());
         for chunk in mined.filter_map(find).collect::<Vec<_>>() {

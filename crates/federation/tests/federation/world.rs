@@ -267,7 +267,10 @@ impl World {
             assert!(self.spent.insert(coin.outpoint), "P1: {} is spent twice", coin.outpoint);
             assert_eq!(
                 self.made[&coin.outpoint],
-                TxOut { value: coin.amount, script_pubkey: planned.signer_key.script() }
+                TxOut {
+                    value: coin.amount,
+                    script_pubkey: planned.signer_key.at(coin.number).unwrap().script()
+                }
             );
         }
         for payment in &planned.payments {

@@ -76,6 +76,7 @@ mod tests {
             inputs: vec![Coin {
                 amount: payment.amount + HOOK,
                 outpoint: OutPoint::new(Txid::all_zeros(), coin),
+                number: Default::default(),
             }],
             payments: vec![payment],
             destination: Default::default(),

@@ -1,12 +1,12 @@
 //! What the members have said of each ledger block, kept until an auditor's own ledger node has borne it out.
 //!
 //! The state machine takes a threshold's word for what a block pays the federation. A true word is exactly what [`scan`]
-//! gives, for the keys that were watched when the block was agreed. So no rule of crediting is repeated here.
+//! gives, for the addresses that were watched when the block was agreed. So no rule of crediting is repeated here.
 
 use bitcoin::{Block, BlockHash};
 use federation::{
     Digest, Event, Height, State,
-    settlement::{scan, scan_as_version_2},
+    settlement::{Watched, scan, scan_as_version_2},
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub struct Testimony {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Contents {
-    watched_keys: usize,
+    watched: Watched,
     /// The digest of its chunks' digests.
     chunks: Digest,
 }
@@ -52,11 +52,11 @@ fn digest_in_version_2(chunks: &[Digest]) -> Digest {
 impl Claim {
     /// Whether that is true of the block with its hash. `state` is the audit's last.
     pub fn is_true_of(&self, block: &Block, state: &State) -> bool {
-        let watched = || state.watched_keys().take(self.contents.watched_keys).map(|it| it.key);
+        let watched = state.watchlist(self.contents.watched);
         let claimed = self.contents.chunks;
         self.parent.is_none_or(|it| it == block.header.prev_blockhash)
-            && (digest(&scan(block, self.height, watched()).0.chunks) == claimed
-                || digest_in_version_2(&scan_as_version_2(block, self.height, watched()).chunks) == claimed)
+            && (digest(&scan(block, self.height, &watched).0.chunks) == claimed
+                || digest_in_version_2(&scan_as_version_2(block, self.height, &watched).chunks) == claimed)
     }
 }
 
@@ -86,7 +86,7 @@ impl Testimony {
 
     fn add(&mut self, height: Height, hash: BlockHash, chunks: &[Digest], state: &State) {
         if height > self.base + self.blocks.len() as u64 {
-            let contents = Contents { watched_keys: state.watched_keys().len(), chunks: digest(chunks) };
+            let contents = Contents { watched: state.watched_at(height), chunks: digest(chunks) };
             self.blocks.push((hash, Some(contents)));
         }
     }

@@ -18,7 +18,7 @@ pub fn report(state: &State) -> Report {
         observation: Observation { tip: Height(0), fee_rate: Some(FeeRate::per_vb(1)) },
         relayed: PlanNumber(0),
         stuck: Vec::new(),
-        watched_keys: 1,
+        watched: 1.into(),
         epochs: state.epoch_count(),
         blocks: Vec::new(),
         lost: None,

@@ -23,7 +23,7 @@ pub struct Problem {
     /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `not_available`, `fee_too_low`,
     ///   `insufficient_liquidity`, `reserve_low`, `over_limit`, `expired`
     /// - 503: `catching_up`, `busy`, `undecided`, `archived`, `founding`, `halted`, `short`,
-    ///   `overloaded`, `fees_too_high`, `paused`, `future_id`, `coins_in_flight`, `awaiting_signatures`, `limited`
+    ///   `overloaded`, `fees_too_high`, `paused`, `future_id`, `coins_in_flight`, `awaiting_signatures`, `awaiting_block`, `limited`
     pub code: String,
     /// The same for people. Its wording may change.
     pub detail: String,
@@ -43,6 +43,9 @@ impl Problem {
 
     /// Whether this one request must wait, while others may be accepted.
     pub fn is_premature(&self) -> bool {
-        matches!(&*self.code, "future_id" | "coins_in_flight" | "awaiting_signatures" | "limited")
+        matches!(
+            &*self.code,
+            "future_id" | "coins_in_flight" | "awaiting_signatures" | "awaiting_block" | "limited"
+        )
     }
 }

@@ -136,12 +136,7 @@ impl Job {
             }
             Job::Finish { session, answered } => Done::Finished { session, signatures: answered.finish() },
             Job::Verify { link, number, mandate, signatures } => {
-                let (key, messages) = (mandate.key().output_key(), mandate.messages());
-                let valid = signatures.len() == messages.len()
-                    && messages
-                        .iter()
-                        .zip(&signatures)
-                        .all(|(m, signature)| threshold::verify(&key, m, signature));
+                let valid = mandate.planned().is_some_and(|planned| planned.is_signed_by(&signatures));
                 Done::Verified { link, number, signatures: valid.then_some(signatures) }
             }
         }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bitcoin::{BlockHash, OutPoint, Transaction};
 use chain::Error;
 use federation::{
-    FeeRate, Height, Key, PlanNumber, Planned,
-    settlement::{Chunk, Summary},
+    FeeRate, Height, PlanNumber, Planned,
+    settlement::{Chunk, Summary, Watchlist},
 };
 
 pub use crate::timing::TIP_WAIT;
@@ -18,7 +18,7 @@ pub enum Question {
     /// The tip and the fee estimate, as soon as the tip is not `known`, or after [`TIP_WAIT`].
     Tip { known: Option<BlockHash> },
     /// What [`federation::settlement::scan`] finds in the best chain's block at `height`.
-    Block { height: Height, watched: Vec<Key> },
+    Block { height: Height, watched: Watchlist },
     /// Where each of these transactions is.
     Find(Vec<Arc<Planned>>),
     /// Submits a signed transaction. That succeeds only if the node then has it.

@@ -19,7 +19,7 @@ impl Evidence {
     /// The nonces that a job will use up.
     pub fn of_job(job: &Job) -> Vec<Self> {
         let Job::Sign { mandate, nonces, .. } = job else { return Vec::new() };
-        let uses = nonces.iter().zip(mandate.messages());
+        let uses = nonces.iter().zip(mandate.messages().into_iter().map(|it| it.digest));
         uses.map(|(nonce, message)| Self::Nonce { nonce: nonce.public(), message }).collect()
     }
 

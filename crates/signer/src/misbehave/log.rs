@@ -27,7 +27,7 @@ pub(super) fn false_report(mut report: Report, state: &State, rng: &mut impl Ran
         let output = Output {
             outpoint: OutPoint::new(Txid::from_byte_array(block.hash.to_byte_array()), 0),
             amount: Amount::ONE_BTC,
-            key: KeyId(report.watched_keys.saturating_sub(1)),
+            key: KeyId(report.watched.keys.saturating_sub(1).into()),
             memo: Some(Memo::Account(Key([1; 32]))),
             flaw: federation::settlement::Flaw::None,
         };

@@ -55,7 +55,9 @@ impl Multiples {
         let size = ((max + 2 * ROW) as usize * 4 / 3).next_power_of_two();
         if size > self.slots.len() {
             let old = std::mem::replace(&mut self.slots, vec![0; size]);
-            old.into_iter().filter(|slot| *slot != 0).for_each(|it| self.insert((it >> 32) as Tag, it as u32));
+            old.into_iter()
+                .filter(|slot| *slot != 0)
+                .for_each(|it| self.insert((it >> 32) as Tag, it as u32));
         }
         let row = multiples(&Vec::from_iter(1..=ROW));
         if self.last == 0 {
@@ -109,7 +111,8 @@ fn sums_and_differences(centre: Finite, points: &[Finite]) -> Vec<Option<[Tag; 2
             product = product * &run;
         }
     }
-    let (mut inverse, mut tags) = (product.invert_vartime().expect("no run is zero"), vec![None; points.len()]);
+    let (mut inverse, mut tags) =
+        (product.invert_vartime().expect("no run is zero"), vec![None; points.len()]);
     for (index, run, earlier) in runs.into_iter().rev() {
         let (Finite { x, y }, inverse_of_run) = (points[index], inverse * &earlier);
         let rest = x.negate(1) + minus_x;

@@ -49,7 +49,11 @@ impl Table {
         to_points(self.sums(Some(start.into()), factors.iter().map(|factor| (*factor).into())))
     }
 
-    pub(super) fn sums(&self, start: Option<Finite>, scalars: impl ExactSizeIterator<Item = Scalar>) -> Vec<Option<Finite>> {
+    pub(super) fn sums(
+        &self,
+        start: Option<Finite>,
+        scalars: impl ExactSizeIterator<Item = Scalar>,
+    ) -> Vec<Option<Finite>> {
         let mut products = Buckets::new(scalars.len());
         for (index, scalar) in scalars.enumerate() {
             start.into_iter().for_each(|start| products.put(index, start));

@@ -49,8 +49,9 @@ impl Binder {
         messages: &[(TweakedKey, M)],
         hints: &[Point],
     ) -> Vec<Equation> {
-        let coefficients: Vec<_> =
-            zip(nonces, messages).map(|(nonce, (key, message))| self.coefficient(nonce, key, message.as_ref())).collect();
+        let coefficients: Vec<_> = zip(nonces, messages)
+            .map(|(nonce, (key, message))| self.coefficient(nonce, key, message.as_ref()))
+            .collect();
         let points = hints::nonce_points(arithmetic(), hints, nonces, &coefficients);
         let equation = |((b, r), (key, message)): ((_, Point), &(TweakedKey, M))| {
             let e = self.challenge.clone().with(r.x()).with(key.point.x()).with(message).scalar();
@@ -69,7 +70,8 @@ impl Binder {
 impl Equation {
     /// `Sign`, given the share times its weight. Consumes the nonce: a second use would reveal the share.
     pub fn sign(&self, nonce: SecretNonce, weighted_share: &SecretScalar) -> Scalar {
-        negate_if(self.r.has_odd_y(), *nonce.bind(&self.b).expose()) + self.share_factor * weighted_share.expose()
+        negate_if(self.r.has_odd_y(), *nonce.bind(&self.b).expose())
+            + self.share_factor * weighted_share.expose()
     }
 
     /// `PartialSigVerify`.
@@ -85,8 +87,11 @@ impl Equation {
         let sign = negate_if(self.r.has_odd_y(), Scalar::ONE);
         let [first, second] =
             nonces.0.map(|sum| sum.map_or(ProjectivePoint::IDENTITY, |it| it.to_projective()));
-        ProjectivePoint::lincomb_vartime(&[(first, sign), (second, sign * self.b), (shares, self.share_factor)])
-            == ProjectivePoint::mul_by_generator_vartime(&partials)
+        ProjectivePoint::lincomb_vartime(&[
+            (first, sign),
+            (second, sign * self.b),
+            (shares, self.share_factor),
+        ]) == ProjectivePoint::mul_by_generator_vartime(&partials)
     }
 
     /// `PartialSigAgg`.

@@ -29,7 +29,8 @@ pub fn sign(
         return Err(Error::WrongCount(share.member));
     }
 
-    let equations = Binder::new(&signers).equations(&request.nonces, &with_keys(key, messages), &request.hints);
+    let equations =
+        Binder::new(&signers).equations(&request.nonces, &with_keys(key, messages), &request.hints);
     let weight = signers.weight(share.member);
     let weighted_share = SecretScalar::new(weight * share.scalar.expose());
     let partials =

@@ -150,7 +150,7 @@ impl<'a> Case<'a> {
         let scalar = SecretScalar::from_bytes(&array(self.one("secshare")));
         let scalar = scalar.ok_or(refusal("The secshare is out of range."))?;
         let share = Share::new(MemberIndex(number(&self.case["signer_id"]) as u16), scalar).unwrap();
-        let partial = if let Ok(message) = self.message().try_into() {
+        let partial = if let Ok(message) = <[u8; 32]>::try_from(self.message()) {
             let request =
                 Request { signers: self.signers(), nonces: vec![self.aggregate_nonce()?], hints: vec![] };
             let answer = sign(&share, &self.key()?, &request, &[message], vec![self.secret_nonce()?]);

@@ -391,7 +391,7 @@ async fn settle_a_deposit(bank: &Bank, lie: impl Fn(&mut Summary, &mut Vec<Chunk
     let (mut blocks, mut all_chunks) = (Vec::<Summary>::new(), Vec::new());
     for height in state.agreed_height().0 + 1..=tip + 2 {
         let block = ledger.client().get_block(ledger.client().get_block_hash(height as u32).await?).await?;
-        let (mut summary, mut chunks) = scan(&block, Height(height), state.watched_keys().map(|it| it.key));
+        let (mut summary, mut chunks) = scan(&block, Height(height), &state.watchlist(state.watched()));
         if height == tip + 1 {
             lie(&mut summary, &mut chunks);
         }

@@ -31,7 +31,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 pub fn run(input: &[u8]) {
     let Ok(block) = consensus::deserialize::<Block>(input) else { return };
     let mut world = world();
-    let (_, chunks) = scan(&block, Height(1), world.state.watched_keys().map(|watched| watched.key));
+    let (_, chunks) = scan(&block, Height(1), &world.state.watchlist(world.state.watched()));
     let outputs = || block.txdata.iter().flat_map(|transaction| &transaction.output);
     let ours =
         outputs().filter(|output| [world.address(0), world.address(1)].contains(&output.script_pubkey));

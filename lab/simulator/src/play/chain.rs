@@ -133,7 +133,7 @@ impl World {
             Question::Tip { .. } => Answer::Tip(Ok(tip)),
             Question::Block { height, watched } => {
                 let block = chain.ancestor(tip, height).ok_or(refusal(code::INVALID_PARAMETER));
-                Answer::Block(block.map(|block| scan(block, height, watched.into_iter())))
+                Answer::Block(block.map(|block| scan(block, height, &watched)))
             }
             // A stale node would have to show old coins too. It says that it lacks them, so only its blocks tell.
             Question::Find(plans) if stale.is_some() => Answer::Find(Ok(vec![Found::Unclear; plans.len()])),

@@ -300,5 +300,5 @@ fn plans(blocks: &[Arc<Block>], subject: Subject) -> bool {
 fn proves_one_of(keys: &[Key], action: &Action) -> bool {
     let Action::Run(_, Job::Sign { mandate, .. }) = action else { return false };
     let key = mandate.key();
-    keys.contains(&key.output_key().into()) && mandate.messages() == [key.proving_message()]
+    keys.contains(&key.output_key().into()) && mandate.messages() == [key.proving_message().into()]
 }

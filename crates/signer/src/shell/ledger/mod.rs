@@ -11,8 +11,8 @@ use std::{
 use bitcoin::{BlockHash, Network, OutPoint, Transaction, consensus::deserialize};
 use chain::{Client, Error, check_block, code};
 use federation::{
-    FeeRate, Height, Key,
-    settlement::{Chunk, Summary, scan},
+    FeeRate, Height,
+    settlement::{Chunk, Summary, Watchlist, scan},
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -151,15 +151,16 @@ impl Node {
         &self,
         client: &Client,
         height: Height,
-        watched: Vec<Key>,
+        watched: Watchlist,
     ) -> Result<(Summary, Vec<Chunk>), Error> {
         let malformed = |problem: &dyn ToString| Error::Malformed(problem.to_string());
         let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
         let bytes = client.get_block_bytes(hash).await?;
-        // This holds up the thread, which does nothing else.
         let block = check_block(deserialize(&bytes).map_err(|error| malformed(&error))?, hash)?;
         self.mined_vbytes.store(block.weight().to_vbytes_ceil(), Ordering::Relaxed);
-        Ok(scan(&block, height, watched.into_iter()))
+        // A scan can take seconds, and this thread also carries the links that sweeps are signed over.
+        let scanning = tokio::task::spawn_blocking(move || scan(&block, height, &watched));
+        scanning.await.map_err(|error| malformed(&error))
     }
 }
 

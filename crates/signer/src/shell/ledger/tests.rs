@@ -42,7 +42,7 @@ async fn read(ours: &Node, garble: fn(&mut Vec<Transaction>)) -> Result<(Summary
     garble(&mut served.txdata);
     let (hash, hex) = (served.block_hash(), bitcoin::consensus::encode::serialize_hex(&served));
     let client = node(move |method, _| Ok(if method == "getblock" { json!(hex) } else { json!(hash) })).await;
-    ours.block(&client, Height(1), Vec::new()).await
+    ours.block(&client, Height(1), Watchlist { keys: Vec::new(), addresses: 0 }).await
 }
 
 #[tokio::test]

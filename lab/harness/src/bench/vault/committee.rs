@@ -109,12 +109,11 @@ pub(super) fn report(state: &State, miner: &Miner, relayed: PlanNumber) -> (Repo
         // Other people's traffic pays no key of ours, and is slow to build.
         let block = ledger.chain().at(height as u32).expect("it is below the tip");
         let txdata = block.transactions.iter().map(|tx| bitcoin::Transaction::clone(tx)).collect();
-        let watched = state.watched_keys().map(|watched| watched.key);
-        scan(&bitcoin::Block { header: block.header, txdata }, Height(height), watched)
+        let watched = state.watchlist(state.watched());
+        scan(&bitcoin::Block { header: block.header, txdata }, Height(height), &watched)
     };
     let (blocks, chunks): (Vec<Summary>, Vec<Vec<Chunk>>) =
         (state.agreed_height().0 + 1..=deep).take(MAX_REPORT_BLOCKS).map(scan_block).unzip();
-    let watched_keys = state.watched_keys().len() as u64;
     let sight = |flight: &Flight| match flight.planned.txid {
         txid if ledger.chain().height_of(txid).is_some() => Sighting::Mined,
         txid if ledger.mempool().get(txid).is_some() => Sighting::Pooled,
@@ -125,7 +124,7 @@ pub(super) fn report(state: &State, miner: &Miner, relayed: PlanNumber) -> (Repo
         position: state.position(),
         observation,
         relayed,
-        watched_keys,
+        watched: state.watched(),
         epochs: state.epoch_count(),
         blocks,
         lost: None,
