@@ -28,6 +28,11 @@ pub trait Admission: Send + Sync {
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;
 
+    /// How long the application can go without a block, if that is longer than usual. It must not block.
+    fn rest(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     /// A Unix time for which an urgent application wants a block, and not a moment later. It must not block.
     fn deadline_ms(&self) -> Option<u64> {
         None

@@ -25,8 +25,8 @@ pub enum Event {
     MotionCarried { motion: Digest },
     /// A motion cannot be put, or no longer applies now that it has its approvals.
     MotionFailed { motion: Digest, reason: String },
-    /// An amendment has made this block the last of its volume. These parameters have changed, from the next block on.
-    VolumeOpened { volume: u64, params: BTreeMap<String, u64> },
+    /// An amendment, or the volume's size, has made this block the last of its volume. These parameters have changed, from the next block on.
+    VolumeOpened { volume: u64, params: BTreeMap<String, u64>, by_size: bool },
 
     /// A ceremony is open for dealings.
     CeremonyStarted { ceremony: CeremonyId, epoch: Epoch },

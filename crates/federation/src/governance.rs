@@ -160,7 +160,7 @@ impl State {
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
         self.check_applies(motion)?;
         if let Action::Amend(amendment) = &motion.action {
-            self.volume().check_keys(amendment)?;
+            self.volume_of(amendment).check_keys(amendment)?;
         }
         let Some(committee) = motion.action.committee() else { return Ok(()) };
         let expired: Vec<_> = self.expired_members(committee).map(|card| &*card.name).collect();

@@ -109,6 +109,14 @@ pub struct Params {
     pub snapshot_interval: u64,
     /// The log's budget. Every replica must be able to send this much to each of its readers, and they to check it.
     pub log_bytes_per_s: u64,
+    /// A volume of the log ends at this size, or at up to twice as much around a handover.
+    #[serde(default = "usual_volume_bytes")]
+    pub volume_bytes: u64,
+}
+
+/// About a day at 50 withdrawals a second. The state lists every volume, at a kilobyte each.
+fn usual_volume_bytes() -> u64 {
+    2_000_000_000
 }
 
 fn usual_address_step() -> u64 {
@@ -165,6 +173,7 @@ impl Default for Params {
             max_coins: 46_000,
             snapshot_interval: 100_000,
             log_bytes_per_s: 8_000_000,
+            volume_bytes: usual_volume_bytes(),
         }
     }
 }
@@ -283,6 +292,7 @@ impl Params {
             ("max_backlog", self.max_backlog, 1, 10_000_000),
             ("snapshot_interval", self.snapshot_interval, 10, 1 << 40),
             ("log_bytes_per_s", self.log_bytes_per_s, 40_000, 100_000_000),
+            ("volume_bytes", self.volume_bytes, 10_000, 1 << 50),
             ("pool_coins", self.pool_coins, 20, 100_000),
             ("max_coins", self.max_coins, 20, 100_000_000),
         ];
@@ -295,6 +305,8 @@ impl Params {
         let for_real_coins = [
             ("fee_cover_percent", self.fee_cover_percent, 100, MAX_FEE_COVER_PERCENT),
             ("seasoning_blocks", self.seasoning_blocks, self.reorg_memory_blocks, 10_000),
+            // Or whoever fills the log could stop it every few seconds.
+            ("volume_bytes", self.volume_bytes, 200_000_000, 1 << 50),
         ];
         check_ranges(for_real_coins.into_iter().filter(|_| network != Network::Regtest))
     }

@@ -23,6 +23,8 @@ use crate::{
 
 /// How long a sheet is open. A proof waits for that, and then for the members' next reports.
 const SHEET_MS: u64 = 5_000;
+/// The same while members report seldom. Clients take a proof of the address for two minutes.
+const IDLE_SHEET_MS: u64 = 80_000;
 /// A page is then under 100 kB, and each million marks add 53 kB to the [`Outline`].
 const MARKS_PER_PAGE: usize = 1_024;
 /// A sheet links to the latest earlier one whose number is a multiple of each of these. Ten years are under 150 links.
@@ -297,7 +299,8 @@ impl State {
             };
             self.sheets.decided.push_back((mark(request), request.message(&self.id), fate));
         }
-        if self.sheets.last.as_ref().is_none_or(|last| self.now.since(last.header.time) >= SHEET_MS) {
+        let open_ms = if self.reports_seldom() { IDLE_SHEET_MS } else { SHEET_MS };
+        if self.sheets.last.as_ref().is_none_or(|last| self.now.since(last.header.time) >= open_ms) {
             self.close_sheet(Digest(*block));
         }
         if self.sheets.wanted.is_some() && self.confirmers().nth(1).is_some() {

@@ -26,7 +26,7 @@ impl Succession {
     pub fn apply(&mut self, hash: &[u8; 32], time: Timestamp, entries: &[impl AsRef<[u8]>]) {
         let relevant = entries.iter().map(AsRef::as_ref).filter(|bytes| concerns_succession(bytes));
         let opened: Vec<_> = relevant.filter_map(|bytes| Entry::open(bytes, self.0.id()).ok()).collect();
-        self.0.apply(hash, time, &opened);
+        self.0.apply(hash, time, crate::volume::size_of(entries), &opened);
     }
 
     /// Like [`State::check_cut`], but for the stops. Without reports it cannot tell whose are needed.

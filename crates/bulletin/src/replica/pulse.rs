@@ -27,6 +27,8 @@ pub(super) struct Pulse {
     took: VecDeque<Duration>,
     /// The least of those, once there are enough.
     quickest: Duration,
+    /// For how long the log has rested since the newest final view.
+    rested: Duration,
 }
 
 impl Pulse {
@@ -43,12 +45,13 @@ impl Pulse {
             return;
         }
         self.last_final = Some((view, now));
+        let rested = std::mem::take(&mut self.rested);
         // A view that the engine has skipped took no time: the others are quicker than it is.
         self.view_ended(view, now);
         let began = self.ends.iter().find(|&&(ended, _)| ended + 1 >= view).map_or(now, |&(_, at)| at);
         // Liars can lead `f` views in a row, spoil an early proposal, and lead `f` more.
         let views = 2 * max_faulty + 1;
-        self.took.push_front(now - began);
+        self.took.push_front((now - began).saturating_sub(rested));
         self.took.truncate(views);
         if self.took.len() == views {
             self.quickest = self.took.iter().copied().min().unwrap_or_default();
@@ -60,10 +63,20 @@ impl Pulse {
         (self.quickest * LIMIT_IN_VIEWS).max(LEAST_LIMIT)
     }
 
+    /// The log [rests](super::rest) for this long, which says nothing against it.
+    pub fn rest(&mut self, time: Duration) {
+        self.rested += time;
+    }
+
+    /// The limit, and the time for which the log has rested.
+    pub fn age_limit(&self) -> Duration {
+        self.limit() + self.rested
+    }
+
     /// Whether the engine has seen a block become final within the limit. If not, it is cut off, or its disk hangs, or the
     /// log stands still.
     pub fn beats(&self, now: Instant) -> bool {
-        self.last_final.is_some_and(|(_, at)| now - at < self.limit())
+        self.last_final.is_some_and(|(_, at)| now - at < self.age_limit())
     }
 }
 

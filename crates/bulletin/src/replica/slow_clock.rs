@@ -15,6 +15,8 @@ const RECOVERY_VIEWS: u32 = 32;
 pub(super) struct SlowClock {
     /// How many times slower than real time the clock runs.
     stretch: u32,
+    /// While the log [rests](super::rest).
+    is_stopped: bool,
     /// A real time, and what the clock showed then.
     set_at: (Instant, Duration),
     /// Faulty leaders explain this many failed views in a row, with some to spare.
@@ -28,7 +30,15 @@ impl SlowClock {
     pub fn new(max_faulty: usize, now: Instant) -> Self {
         let excusable_views = max_faulty as u32 + 2;
         let set_at = (now, Duration::ZERO);
-        Self { stretch: 1, set_at, excusable_views, last_view: 0, unfinal_views: 0, final_views: 0 }
+        Self {
+            stretch: 1,
+            is_stopped: false,
+            set_at,
+            excusable_views,
+            last_view: 0,
+            unfinal_views: 0,
+            final_views: 0,
+        }
     }
 
     pub fn stretch(&self) -> u32 {
@@ -37,7 +47,12 @@ impl SlowClock {
 
     /// The slow clock's reading.
     pub fn elapsed(&self, now: Instant) -> Duration {
-        self.set_at.1 + now.saturating_duration_since(self.set_at.0) / self.stretch
+        let run = if self.is_stopped { Duration::ZERO } else { now.saturating_duration_since(self.set_at.0) };
+        self.set_at.1 + run / self.stretch
+    }
+
+    pub fn set_stopped(&mut self, is_stopped: bool, now: Instant) {
+        (self.set_at, self.is_stopped) = ((now, self.elapsed(now)), is_stopped);
     }
 
     /// A quorum has moved past this view, with or without a block.

@@ -36,6 +36,7 @@ pub(super) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     state.params = named(state.old_params)?;
     state.params.min_deposit = state.params.min_deposit.max(state.params.least_min_deposit());
     state.params.grace_margin_s = Params::least_grace_margin_s(state.network);
+    state.idleness.busy_at = state.clocks.2;
     state.refine_fee_rates();
     state.forget_votes_on_blocks();
     if state.network != Network::Regtest {
@@ -137,6 +138,10 @@ struct State {
     priced_at: Option<(FeeRate, Uptime)>,
     #[serde(skip_deserializing)]
     last_cut: crate::cut::LastCut,
+    #[serde(skip_deserializing)]
+    filling: crate::volume_size::Filling,
+    #[serde(skip_deserializing)]
+    idleness: crate::idle::Idleness,
 }
 
 #[derive(Serialize, Deserialize)]

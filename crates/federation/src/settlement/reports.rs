@@ -91,7 +91,7 @@ impl State {
 
     /// Whether the member with this identity has reported recently, and has the same state as we do.
     pub fn is_present(&self, identity: &Key) -> bool {
-        let is_recent = |heard: &Heard| self.uptime.since(heard.at) <= self.params.presence_ms;
+        let is_recent = |heard: &Heard| self.silence_ms(heard) <= self.params.presence_ms;
         self.heard(identity).is_some_and(is_recent) && !self.differs(identity)
     }
 
@@ -121,6 +121,7 @@ impl State {
             && report.unable.len() <= self.epochs().count()
             && is_well_formed(&report.stuck);
         if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
+            self.wake_if_early(author, report);
             self.settlement
                 .reports
                 .insert(*author, Heard { at: self.uptime, report: Arc::new(report.clone()) });

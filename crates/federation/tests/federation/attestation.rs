@@ -26,7 +26,7 @@ fn replay_with_another_fee(world: &World) -> State {
     let mut state = State::new(&genesis, opening.unwrap());
     for (time, entries) in &world.log {
         let open = |bytes: &Vec<u8>| Entry::open(bytes, &genesis.id).unwrap();
-        state.apply(&hash_at(*time), *time, &entries.iter().map(open).collect::<Vec<_>>());
+        state.apply(&hash_at(*time), *time, 0, &entries.iter().map(open).collect::<Vec<_>>());
     }
     state
 }
@@ -83,9 +83,9 @@ fn a_state_that_has_missed_the_first_activation_is_outvoted_too() {
     let mut stuck = World::at_genesis(Params::default(), 0).state;
     let mut world = World::unfounded(Params::default(), 0);
     world.finish_ceremony();
-    world.log.iter().for_each(|(time, _)| drop(stuck.apply(&hash_at(*time), *time, [])));
+    world.log.iter().for_each(|(time, _)| drop(stuck.apply(&hash_at(*time), *time, 0, [])));
     world.post_reports();
     let reports: Vec<_> = world.outbox.iter().flat_map(|bytes| Entry::open(bytes, stuck.id())).collect();
-    stuck.apply(&hash_at(world.now), world.now, &reports);
+    stuck.apply(&hash_at(world.now), world.now, 0, &reports);
     assert!(stuck.active().is_none() && stuck.is_outvoted());
 }

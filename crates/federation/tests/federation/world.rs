@@ -193,12 +193,12 @@ impl World {
         let outbox = std::mem::take(&mut self.outbox);
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
-        let before = self.state.clone();
-        let events = self.state.apply(&hash_at(self.now), self.now, &entries);
+        let (before, size) = (self.state.clone(), federation::volume::size_of(&outbox));
+        let events = self.state.apply(&hash_at(self.now), self.now, size, &entries);
         self.history.add_block(&outbox, &events, &self.state);
         self.log.push((self.now, outbox));
         if let Some(twin) = &mut self.twin {
-            assert_eq!(twin.apply(&hash_at(self.now), self.now, &entries).len(), events.len());
+            assert_eq!(twin.apply(&hash_at(self.now), self.now, size, &entries).len(), events.len());
         }
         if !self.is_deceived {
             assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());

@@ -126,7 +126,12 @@ impl Federation {
             if let Some(file) = self.cut_of(state.volume()).filter(|it| it.cut().position.0 < block.height) {
                 return Err(Error::file(&file.path, "this cut has dropped the block"));
             }
-            return Ok(state.apply(&block.hash, Timestamp(block.timestamp_ms), entries));
+            return Ok(state.apply(
+                &block.hash,
+                Timestamp(block.timestamp_ms),
+                federation::volume::size_of(&block.entries),
+                entries,
+            ));
         };
         self.check_cut(file, state)?;
         Ok(state.apply_cut(&block.hash, file.cut()))

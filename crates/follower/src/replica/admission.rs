@@ -1,6 +1,6 @@
 //! What the bulletin lets on to the log: well-signed entries, from keys that the federation knows.
 
-use std::{collections::HashSet, net::IpAddr, sync::Arc};
+use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
 
 use bulletin::{Admission, Admitted, Class, Cluster, Refusal, ReplicaInfo};
 use federation::{Body, Entry, Key, Position, Request, Rules, State, Statement, Term};
@@ -70,6 +70,13 @@ impl Admission for Hook {
 
     fn urgent(&self) -> bool {
         self.state.borrow().as_ref().is_some_and(|state| state.is_urgent())
+    }
+
+    fn rest(&self) -> Option<Duration> {
+        let state = self.state.borrow().clone()?;
+        // A state that lags cannot tell.
+        let is_current = |rest_ms: &u64| service::now_ms() < state.now().0 + 2 * rest_ms;
+        state.idle_block_ms().filter(is_current).map(Duration::from_millis)
     }
 
     fn deadline_ms(&self) -> Option<u64> {

@@ -134,7 +134,7 @@ async fn an_anchor_from_before_an_upgrade_is_checked_by_the_new_release() {
     site.write_old_anchor("signer", anchor);
 
     // The bookmark's volume 0 ends at position 2, and not with the log's block.
-    (0..2).for_each(|_| _ = state.apply(&block.hash, Timestamp(block.timestamp_ms), []));
+    (0..2).for_each(|_| _ = state.apply(&block.hash, Timestamp(block.timestamp_ms), 0, []));
     save(&site.path("bookmarks"), &state.amended(&Amendment { rules: RULES, ..state.amendment() }), RULES);
     let error = patiently(Follower::start(&site.federation, options)).await.err().unwrap();
     assert!(matches!(&error, Error::Fork(fork) if fork.height == 2), "{error}");

@@ -107,7 +107,7 @@ impl Bench {
         for _ in 0..blocks {
             let mut state = State::clone(self.tally.state());
             let hash = at(state.position().0 + 1).hash;
-            state.apply(&hash, Timestamp(1), []);
+            state.apply(&hash, Timestamp(1), 0, []);
             self.tally.extend(Arc::new(state), hash);
         }
     }

@@ -77,7 +77,7 @@ impl Branch {
         let (mut state, time) = (State::clone(self.state()), self.time());
         let hash = self.volumes.last_mut().unwrap().push(time.0, entries);
         let opened: Vec<_> = entries.iter().map(|it| Entry::open(it, state.id()).unwrap()).collect();
-        let events = state.apply(&hash, time, &opened);
+        let events = state.apply(&hash, time, 0, &opened);
         if state.volumes().count() > self.volumes.len() {
             let void = self.request(site, 77_777);
             self.volumes.last_mut().unwrap().push(time.0, &[void]);

@@ -28,9 +28,9 @@ async fn start_after_an_upgrade(from: Rules) -> Result<Follower, Error> {
     fs::write(site.path("genesis.toml"), charter.to_toml()).unwrap();
     let federation = Federation::load(site.path("genesis.toml")).unwrap();
     let mut state = federation.opening_state().unwrap();
-    state.apply(&[1; 32], Timestamp(1), []);
+    state.apply(&[1; 32], Timestamp(1), 0, []);
     save(&site.path("node/snapshots"), &state, from);
-    state.apply(&[2; 32], Timestamp(2), []);
+    state.apply(&[2; 32], Timestamp(2), 0, []);
     let state = state.amended(&Amendment { rules: from.next(), ..state.amendment() });
     save(&site.path("bookmarks"), &state, from.next());
     patiently(Follower::start(&federation, site.node("node"))).await
@@ -61,7 +61,7 @@ async fn a_command_starts_from_a_signers_own_snapshot_and_believes_and_deletes_n
     let (site, stranger) = (Site::new(), Member::new("stranger"));
     let (mut state, mut federation) = (site.federation.opening_state().unwrap(), site.afresh());
     for author in [&site.founder, &stranger] {
-        state.apply(&[1; 32], Timestamp(1), []);
+        state.apply(&[1; 32], Timestamp(1), 0, []);
         let snapshot = Snapshot { state: state.clone().into(), hash: [1; 32] };
         snapshot.save_as_signer(&site.path("signer"), &author.identity).unwrap();
     }
@@ -82,7 +82,7 @@ async fn the_snapshot_for_the_next_release_is_kept_although_there_are_later_ones
     let options = Options { no_later_than: Some(Position(0)), ..site.node("gateway") };
     let mut later = State::clone(&end);
     for _ in 0..3 {
-        later.apply(&[1; 32], later.now(), []);
+        later.apply(&[1; 32], later.now(), 0, []);
         save(&site.path("gateway/snapshots"), &later, RULES.next());
     }
     let stopped = until(&mut Follower::start(&site.afresh(), options).await.unwrap(), |_| false).await;

@@ -40,7 +40,7 @@ async fn invent(site: &Site, position: Position) -> (Checkpoint, Vec<u8>) {
     let mut state = State::new(&site.federation.genesis, Accounts::opening(&described, &bytes[..]).unwrap());
     let block = bulletin::block_at(site.federation.cluster(), position.0).await.unwrap();
     (0..position.0)
-        .for_each(|_| drop(state.apply(&block.hash, federation::Timestamp(block.timestamp_ms), [])));
+        .for_each(|_| drop(state.apply(&block.hash, federation::Timestamp(block.timestamp_ms), 0, [])));
     Snapshot { state: Arc::new(state), hash: block.hash }.encode()
 }
 

@@ -54,14 +54,19 @@ impl Changes {
         let rules = self.rules.unwrap_or(rules);
         let unsigned = Amendment { volume, rules, replicas, params, committee, signatures: Vec::new() };
         state.check_amendment(&unsigned)?;
-        let calls = state.volume().must_sign(&unsigned).map(|card| signature_of(log, card, &unsigned));
+        let calls = state.volume().must_sign(&unsigned).map(|card| signature_of(log, state, card, &unsigned));
         let signatures = try_join_all(calls).await?;
         Ok(Action::Amend(Arc::new(Amendment { signatures, ..unsigned })))
     }
 }
 
-async fn signature_of(log: &Log, card: &Replica, amendment: &Amendment) -> Result<ReplicaSignature> {
-    let (Replica { name, client_address, .. }, cluster) = (card, log.federation().cluster());
+async fn signature_of(
+    log: &Log,
+    state: &State,
+    card: &Replica,
+    amendment: &Amendment,
+) -> Result<ReplicaSignature> {
+    let (Replica { name, client_address, .. }, cluster) = (card, log.federation().cluster_of(state.volume()));
     let answer = cluster.signature_for_amendment(client_address, amendment.digest().0).await;
     answer.map(ReplicaSignature).with_context(|| {
         format!(

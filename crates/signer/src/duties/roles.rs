@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 use federation::{CeremonyId, Committee, Epoch, MemberIndex, Planned};
 
 use super::{pace::Pace, peers::Peers, step::Step};
+use crate::timing::MISSED_AFTER;
 
 /// A lead and this many stand-bys are on call: they hold nonces, and keep their pings fresh.
 const STAND_BYS: usize = 1;
@@ -77,6 +78,16 @@ impl Roles {
             return self.active();
         }
         self.epochs.get(&planned.signer).filter(|role| role.pace.has_quorum)
+    }
+
+    /// Whether one of our fellow members does not answer, although the log calls it present.
+    pub fn misses_a_member(&self, state: &federation::State) -> bool {
+        let mut committees =
+            self.epochs.iter().filter_map(|(epoch, role)| Some((state.epoch(*epoch)?, &role.pace)));
+        committees.any(|(record, pace)| {
+            let mut silent = pace.members().filter(|member| pace.is_silent(*member, MISSED_AFTER));
+            silent.any(|member| state.is_present(&record.committee.card(member).identity))
+        })
     }
 
     /// Our best rank in any epoch.

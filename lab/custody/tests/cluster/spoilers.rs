@@ -75,8 +75,13 @@ impl Log {
         };
         let entries: Vec<_> = block.entries.iter().map(|bytes| open(bytes)).collect();
         let spoilers: Vec<_> = entries.iter().filter_map(spoil).collect();
-        state.apply(&[0; 32], Timestamp(block.timestamp_ms), &spoilers);
-        let events = state.apply(&block.hash, Timestamp(block.timestamp_ms), &entries);
+        state.apply(&[0; 32], Timestamp(block.timestamp_ms), 0, &spoilers);
+        let events = state.apply(
+            &block.hash,
+            Timestamp(block.timestamp_ms),
+            federation::volume::size_of(&block.entries),
+            &entries,
+        );
         self.states.send_replace(Arc::new(state));
         let has_accepted = events.iter().any(|event| matches!(event, Event::Accepted { .. }));
         Ok((block.timestamp_ms, spoilers.len(), has_accepted))
@@ -108,7 +113,7 @@ async fn accounts_whose_places_are_free_do_not_hold_up_one_that_pays() -> Result
     let mistake = Entry::open(&seal(&fresh(&honest, Amount::MAX_MONEY), &honest, &state), state.id())?;
     log.states.send_modify(|state| {
         let now = state.now();
-        Arc::make_mut(state).apply(&[0; 32], now, [&mistake; 100]);
+        Arc::make_mut(state).apply(&[0; 32], now, 0, [&mistake; 100]);
     });
 
     let mut writers = JoinSet::new();

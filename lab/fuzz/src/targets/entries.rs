@@ -32,7 +32,7 @@ pub fn run(input: &[u8]) {
         return assert!(!admitted, "junk was admitted");
     };
     let mut state = world.state.clone();
-    state.apply(&[0; 32], world.now + 25, [&entry]);
+    state.apply(&[0; 32], world.now + 25, 0, [&entry]);
     assert!(state.books().is_balanced());
 }
 

@@ -67,7 +67,7 @@ pub fn run(input: &[u8]) {
 /// Whatever parameters pass the check must also run.
 fn found(genesis: &Genesis) {
     let mut state = State::new(genesis, Accounts::default());
-    state.apply(&[0; 32], STAGES[0].now, []);
+    state.apply(&[0; 32], STAGES[0].now, 0, []);
     assert!(state.books().is_balanced());
 }
 

@@ -295,7 +295,7 @@ fn sheets(world: &World, genesis: &Genesis) -> Vec<Sheet> {
     let (mut state, mut sheets) = (State::new(genesis, opening.unwrap()), Vec::new());
     for (time, entries) in &world.log {
         let entries: Vec<_> = entries.iter().map(|bytes| Entry::open(bytes, &genesis.id).unwrap()).collect();
-        state.apply(&hash_at(*time), *time, &entries);
+        state.apply(&hash_at(*time), *time, 0, &entries);
         let Some(sheet) = state.closed_sheet() else { continue };
         let pages =
             sheet.pages.iter().map(|it| Contents { outline: sheet.outline.clone(), page: it.clone() });

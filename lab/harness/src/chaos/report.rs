@@ -97,7 +97,7 @@ impl Report {
     fn count(&mut self, history: &History, may_be_outpriced: bool) {
         let count = |test: fn(&Event) -> bool| history.events().filter(|(_, event)| test(event)).count();
         self.handovers = count(|event| matches!(event, Event::Retired { .. }));
-        self.amendments = count(|event| matches!(event, Event::VolumeOpened { .. }));
+        self.amendments = count(|event| matches!(event, Event::VolumeOpened { by_size: false, .. }));
         self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
         let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted(_));
         self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();

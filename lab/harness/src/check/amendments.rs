@@ -1,4 +1,4 @@
-//! A volume ends only where a threshold of custodians has amended it. The parameters that the other parts go by come
+//! A volume ends only where a threshold of custodians has amended it, or by size with no change. The parameters that the other parts go by come
 //! from their motions, and not from what the state machine says that it made of them.
 
 use federation::{Amendment, Event, Params, Position, governance::Action};
@@ -20,13 +20,19 @@ impl Terms {
 pub(super) fn follow(history: &History, activations: &[Activation]) -> (Terms, Vec<String>) {
     let (proposals, mut found) = (proposals(history), Vec::new());
     let mut terms = vec![(Position(0), history.genesis.charter.params.clone())];
-    let mut epochs = 0_usize;
+    let (mut epochs, mut amended_volume) = (0_usize, 0);
     for block in &history.log {
         let (position, volume, mut opened) = (block.position, terms.len() as u64 - 1, None);
         for event in &block.events {
             match event {
                 Event::Activated { .. } => epochs += 1,
-                Event::VolumeOpened { volume, .. } => opened = Some(*volume),
+                Event::VolumeOpened { volume, by_size, .. } => {
+                    opened = Some(*volume);
+                    match by_size {
+                        true => terms.push((position, terms[terms.len() - 1].1.clone())),
+                        false => amended_volume = *volume,
+                    }
+                }
                 Event::MotionCarried { motion } => {
                     let Some(motion) = proposals.get(motion) else { continue };
                     let Action::Amend(amendment) = &motion.action else { continue };
@@ -35,7 +41,9 @@ pub(super) fn follow(history: &History, activations: &[Activation]) -> (Terms, V
                         found.push(format!("volume {volume} was amended by too few custodians"));
                     }
                     match amended(&terms[terms.len() - 1].1, amendment) {
-                        Some(params) if amendment.volume == volume => terms.push((position, params)),
+                        Some(params) if (amended_volume..=volume).contains(&amendment.volume) => {
+                            terms.push((position, params))
+                        }
                         _ => found
                             .push(format!("volume {volume} was amended by a motion that does not fit it")),
                     }

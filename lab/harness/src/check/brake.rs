@@ -18,7 +18,7 @@ pub(super) fn check_limit(history: &History, terms: &Terms) -> Vec<String> {
     let (mut found, mut taken) = (Vec::new(), HashMap::<Key, Vec<(Uptime, f64)>>::new());
     let (mut drawn, mut drawn_at, mut slack) = (0.0_f64, Uptime(0), 1.0);
     for (&LogBlock { position, uptime, .. }, event) in history.events() {
-        if let Event::VolumeOpened { .. } = event {
+        if let Event::VolumeOpened { by_size: false, .. } = event {
             let (old, new) = (terms.at(position), terms.at(position + 1));
             let refill = old.outflow_limit.to_sat() as f64 * uptime.since(drawn_at) as f64;
             let lacking = (drawn - refill / (old.outflow_window_s * 1_000) as f64).max(0.0);

@@ -106,7 +106,12 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     let kinds: Vec<_> = opened.iter().map(|entry| kind_of(entry.as_ref())).collect();
     let entries: Vec<Entry> = opened.into_iter().flatten().collect();
     let gap_ms = state.active().map_or(0, |_| block.timestamp_ms.saturating_sub(state.now().0));
-    let events = state.apply(&block.hash, Timestamp(block.timestamp_ms), &entries);
+    let events = state.apply(
+        &block.hash,
+        Timestamp(block.timestamp_ms),
+        federation::volume::size_of(&block.entries),
+        &entries,
+    );
     let mut kept = lock(kept);
     kept.unconfirmed.extend(verdicts);
     (kept.tally.position, kept.tally.time) = (state.position(), state.now());

@@ -280,15 +280,17 @@ impl World {
         let mut auditor = Auditor::new(State::new(&self.genesis, self.opening.clone()));
         for (parent, block) in self.log.branches[0].blocks.iter().zip(&self.log.branches[0].blocks[1..]) {
             let LogBlock { position, entries, .. } = &block.record;
-            // The auditor only counts the bytes.
-            let bytes = vec![Default::default(); entries.len()];
+            // The auditor only counts and measures the bytes.
+            let mut bytes = vec![Vec::new(); entries.len()];
+            let unexplained = block.size - federation::volume::size_of(&bytes);
+            bytes.extend(unexplained.checked_sub(12).map(|length| vec![0; length as usize]));
             let (height, timestamp_ms) = (position.0, block.timestamp.0);
             let ordered = bulletin::Block {
                 height,
                 hash: block.hash,
                 parent: parent.hash,
                 timestamp_ms,
-                entries: bytes,
+                entries: bytes.into_iter().map(Into::into).collect(),
             };
             auditor.apply(&ordered, entries)?;
         }
@@ -298,7 +300,7 @@ impl World {
     fn replays_alike(&self) -> bool {
         let mut state = State::new(&self.genesis, self.opening.clone());
         for block in &self.log.branches[0].blocks[1..] {
-            state.apply(&block.hash, block.timestamp, &block.record.entries);
+            state.apply(&block.hash, block.timestamp, block.size, &block.record.entries);
         }
         state.snapshot() == self.log.state().snapshot()
     }
@@ -346,6 +348,7 @@ fn milestone(event: &Event) -> Option<&'static str> {
         Event::DepositHeld { .. } => "deposits held",
         Event::DepositReleased { .. } => "deposits released",
         Event::Retired { .. } => "handovers completed",
+        Event::VolumeOpened { by_size: true, .. } => "volumes ended by size",
         Event::VolumeOpened { .. } => "amendments carried",
         Event::CeremonyAborted { .. } => "ceremonies aborted",
         Event::DealerExcluded { reason: Exclusion::Silent, .. } => "dealers excluded: silent",

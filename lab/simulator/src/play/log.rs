@@ -61,7 +61,9 @@ impl World {
         }
         for index in 0..self.log.branches.len() {
             let branch = &self.log.branches[index];
-            let pace = if branch.head().state.is_urgent() { URGENT_PACE } else { IDLE_PACE };
+            let state = &branch.head().state;
+            let pace =
+                if state.is_urgent() { URGENT_PACE } else { state.idle_block_ms().map_or(IDLE_PACE, ms) };
             if branch.is_hurried || self.now >= branch.head().made_at + pace || branch.blocks.len() == 1 {
                 self.add_block(index);
             }
@@ -89,7 +91,8 @@ impl World {
         let header: [&[u8]; 3] = [&parent.hash, &timestamp.0.to_be_bytes(), &[index as u8]];
         let parts: Vec<&[u8]> = header.into_iter().chain(bytes.iter().map(Vec::as_slice)).collect();
         let hash = threshold::tagged_hash("simulator/block", &parts);
-        let events = state.apply(&hash, timestamp, &entries);
+        let size = federation::volume::size_of(&bytes);
+        let events = state.apply(&hash, timestamp, size, &entries);
         let bytes = EMPTY_BLOCK_BYTES + bytes.iter().map(Vec::len).sum::<usize>();
         let record = LogBlock {
             position: state.position(),
@@ -100,8 +103,15 @@ impl World {
             entries,
             events,
         };
-        let block =
-            Arc::new(Block { hash, made_at: self.now, bytes, timestamp, state: Arc::new(state), record });
+        let block = Arc::new(Block {
+            hash,
+            made_at: self.now,
+            bytes,
+            size,
+            timestamp,
+            state: Arc::new(state),
+            record,
+        });
         branch.blocks.push(Arc::clone(&block));
         branch.is_hurried = false;
 

@@ -27,6 +27,8 @@ pub(crate) struct Block {
     pub made_at: Time,
     /// Its size for a reader.
     pub bytes: usize,
+    /// And for its volume.
+    pub size: u64,
     pub timestamp: Timestamp,
     pub state: Arc<State>,
     pub record: LogBlock,
@@ -44,8 +46,15 @@ impl Log {
             events: Vec::new(),
         };
         let (hash, state) = (state.id().0, Arc::new(state));
-        let genesis =
-            Arc::new(Block { hash, made_at: Time::ZERO, bytes: 0, timestamp: Timestamp(0), state, record });
+        let genesis = Arc::new(Block {
+            hash,
+            made_at: Time::ZERO,
+            bytes: 0,
+            size: 0,
+            timestamp: Timestamp(0),
+            state,
+            record,
+        });
         Self {
             branches: vec![Branch { blocks: vec![genesis], waiting: Vec::new(), is_hurried: false }],
             seen: Vec::new(),

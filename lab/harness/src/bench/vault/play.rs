@@ -119,7 +119,7 @@ impl<'a> World<'a> {
             committee,
         };
         let mut state = State::new(&Genesis::parse(&charter.to_toml())?, accounts);
-        state.apply(&[0; 32], START, []);
+        state.apply(&[0; 32], START, 0, []);
         Ok(Self {
             scenario,
             clients: Clients::new(scenario, ChaCha8Rng::seed_from_u64(rng.r#gen())),
@@ -304,7 +304,7 @@ impl<'a> World<'a> {
         let hostile = self.attackers.as_mut().map_or(Vec::new(), |it| it.requests(now, &self.state));
         self.clients.send(now, &self.state, hostile, &mut entries);
 
-        let events = self.state.apply(&[0; 32], now, &entries);
+        let events = self.state.apply(&[0; 32], now, 0, &entries);
         self.clients.hear(&events, now)?;
         self.meter.read_reserve(&self.state);
         for event in &events {
