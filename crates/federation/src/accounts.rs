@@ -1,8 +1,13 @@
-//! Depositors' balances.
+//! Depositors' balances, and the owners of numbered addresses.
 //!
 //! The opening balances file is a run of 40-byte records in ascending order of account: the account, then its
-//! balance as 8 big-endian bytes. They stay in one sorted array that all clones and snapshots share, which costs
-//! 40 bytes an account where a hash map costs 86. Only the balances that have changed since are copied on write.
+//! balance as 8 big-endian bytes. They stay in one sorted array that all clones share, and that snapshots leave out.
+//!
+//! Every account has a number for life. Later `keys`, balances and owners are arrays in [pages](crate::page), so a
+//! key is stored once, and a change of balance rewrites no key.
+
+mod column;
+mod keys;
 
 use std::{io::Read, sync::Arc};
 
@@ -11,18 +16,30 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{Digest, Key, genesis::BalancesFile};
+use self::{column::Column, keys::Keys};
+use crate::{
+    Digest, Key,
+    genesis::BalancesFile,
+    page::{Page, SLOTS},
+};
+
+/// Later accounts are numbered from 0, and those of the opening balances from here, in their order.
+pub(crate) const FIRST_FOUNDER: u32 = 1 << 31;
+/// How many changed balances wait outside the pages. Each takes some 8 bytes in every snapshot, and the more there
+/// are, the more of them share the writing of one page.
+pub const MAX_CHANGES: usize = 1 << 19;
 
 /// Every account's balance.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Accounts {
     #[serde(skip)]
     opening: Arc<Opening>,
-    /// Balances that replace those in `opening`, by their place there.
-    #[serde(deserialize_with = "crate::decode_map")]
-    changed: OrdMap<usize, Amount>,
-    #[serde(deserialize_with = "crate::decode_map")]
-    later: OrdMap<Key, Amount>,
+    later: Keys,
+    /// By account: one more than its balance, or 0 if that is as at the founding.
+    balances: Column<MAX_CHANGES>,
+    /// The account of each numbered address, from address 1 on.
+    owners: Column<SLOTS>,
+    addresses: u32,
     total: Amount,
     /// How many requests each account has had refused since its balance last changed, if any.
     #[serde(deserialize_with = "crate::decode_map")]
@@ -64,6 +81,8 @@ pub enum BadBalances {
     Total,
     #[error("the opening balances are not the ones that the genesis file names")]
     Mismatch,
+    #[error("the opening balances can list at most {FIRST_FOUNDER} accounts")]
+    TooMany,
 }
 
 impl BalancesFile {
@@ -92,6 +111,9 @@ fn add_money(total: Amount, more: Amount) -> Result<Amount, BadBalances> {
 impl Accounts {
     /// Reads the opening balances that `expected` describes. Give it a buffered reader.
     pub fn opening(expected: &BalancesFile, mut file: impl Read) -> Result<Self, BadBalances> {
+        if expected.accounts > FIRST_FOUNDER.into() {
+            return Err(BadBalances::TooMany);
+        }
         let mut records: Vec<(Key, Amount)> = Vec::with_capacity(expected.accounts.min(1 << 24) as usize);
         let (mut total, mut hash) = (Amount::ZERO, Sha256::new());
         for _ in 0..expected.accounts {
@@ -115,10 +137,48 @@ impl Accounts {
 
     /// An account's balance, or `None` if it has never had one.
     pub fn balance(&self, account: &Key) -> Option<Amount> {
-        match self.opening.place(account) {
-            Some(place) => Some(*self.changed.get(&place).unwrap_or(&self.opening.records[place].1)),
-            None => self.later.get(account).copied(),
-        }
+        self.balance_of(self.number(account)?)
+    }
+
+    fn balance_of(&self, number: u32) -> Option<Amount> {
+        let changed = self.balances.get(number).checked_sub(1).map(Amount::from_sat);
+        changed.or_else(|| Some(self.founder(number)?.1))
+    }
+
+    fn founder(&self, number: u32) -> Option<&(Key, Amount)> {
+        self.opening.records.get(number.checked_sub(FIRST_FOUNDER)? as usize)
+    }
+
+    fn number(&self, account: &Key) -> Option<u32> {
+        let founder = self.opening.place(account).map(|place| FIRST_FOUNDER + place as u32);
+        founder.or_else(|| self.later.number(account))
+    }
+
+    fn number_or_next(&mut self, account: Key) -> u32 {
+        self.number(&account).unwrap_or_else(|| {
+            assert!(self.later.count() < FIRST_FOUNDER, "so many accounts take 90 GB of memory");
+            self.later.push(account)
+        })
+    }
+
+    /// How many numbered addresses have been opened. They count from 1.
+    pub fn addresses(&self) -> u32 {
+        self.addresses
+    }
+
+    /// The account that a numbered address belongs to, if it has been opened.
+    pub fn owner(&self, address: u32) -> Option<Key> {
+        let place = address.checked_sub(1).filter(|place| *place < self.addresses)?;
+        let number = self.owners.get(place) as u32;
+        self.founder(number).map(|(key, _)| *key).or_else(|| self.later.get(number))
+    }
+
+    /// Gives the next numbered address to `owner`, and returns it. That opens no balance.
+    pub fn open_address(&mut self, owner: Key) -> u32 {
+        let number = self.number_or_next(owner);
+        self.owners.set(self.addresses, number.into());
+        self.addresses += 1;
+        self.addresses
     }
 
     /// How many of an account's requests have been refused since its balance last changed, which always costs a fee.
@@ -143,33 +203,48 @@ impl Accounts {
 
     /// The sum of all balances, added up afresh.
     pub(crate) fn recount(&self) -> Amount {
-        let opening = self.opening.records.iter().enumerate();
-        let current = opening.map(|(place, (_, balance))| self.changed.get(&place).unwrap_or(balance));
-        current.chain(self.later.values()).copied().sum()
+        let founders = (FIRST_FOUNDER..=u32::MAX).take(self.opening.records.len());
+        founders.chain(0..self.later.count()).filter_map(|number| self.balance_of(number)).sum()
     }
 
-    pub(crate) fn credit(&mut self, account: Key, amount: Amount) {
-        *self.balance_mut(account) += amount;
+    /// Adds to an account's balance, which it opens if need be.
+    pub fn credit(&mut self, account: Key, amount: Amount) {
+        self.change(account, |balance| balance + amount);
         self.total += amount;
     }
 
     /// The caller has checked the balance.
-    pub(crate) fn debit(&mut self, account: Key, amount: Amount) {
-        *self.balance_mut(account) -= amount;
+    pub fn debit(&mut self, account: Key, amount: Amount) {
+        self.change(account, |balance| balance - amount);
         self.total -= amount;
     }
 
-    fn balance_mut(&mut self, account: Key) -> &mut Amount {
+    fn change(&mut self, account: Key, change: impl FnOnce(Amount) -> Amount) {
         self.refusals.remove(&account);
-        match self.opening.place(&account) {
-            Some(place) => self.changed.entry(place).or_insert(self.opening.records[place].1),
-            None => self.later.entry(account).or_default(),
-        }
+        let number = self.number_or_next(account);
+        self.balances.set(number, change(self.balance_of(number).unwrap_or_default()).to_sat() + 1);
     }
 
-    /// Gives accounts from a snapshot the opening balances, which snapshots leave out. False if they do not fit.
-    pub(crate) fn share_opening_of(&mut self, other: &Self) -> bool {
-        self.opening = Arc::clone(&other.opening);
-        self.changed.get_max().is_none_or(|(place, _)| *place < self.opening.records.len())
+    /// Those that can be replaced come first, so that a node fetches them while its sources still have them.
+    pub(crate) fn pages(&self) -> impl Iterator<Item = &Page> {
+        self.balances.pages().chain(self.owners.pages()).chain(self.later.pages())
+    }
+
+    /// Gives accounts from a snapshot what that leaves out: the opening balances, and pages. `None` if they do not fit.
+    pub(crate) fn fill(&mut self, opening: &Self, pages: Vec<Page>) -> Option<()> {
+        let mut pages = pages.into_iter();
+        self.opening = Arc::clone(&opening.opening);
+        self.balances.fill(&mut pages)?;
+        self.owners.fill(&mut pages)?;
+        self.later.fill(&mut pages)?;
+        pages.next().is_none().then_some(())
+    }
+}
+
+#[cfg(feature = "unsigned-entries")]
+impl crate::State {
+    /// The accounts, for a benchmark that cannot wait for millions of transfers to pass through the log.
+    pub fn presumed_accounts(&mut self) -> &mut Accounts {
+        &mut self.accounts
     }
 }

@@ -64,12 +64,12 @@ pub(crate) fn owner_in(script: &Script) -> Option<Key> {
 impl State {
     /// How many addresses have been opened, which is the last one's number.
     pub fn opened_addresses(&self) -> u32 {
-        self.owners.len() as u32
+        self.accounts.addresses()
     }
 
     /// The account that payments to this address are credited to, once it is opened.
     pub fn owner_of(&self, number: AddressNumber) -> Option<Key> {
-        self.owners.get(number.0.checked_sub(1)?.into())
+        self.accounts.owner(number.0)
     }
 
     /// The price of an opening that can be accepted.
@@ -95,7 +95,7 @@ impl State {
             self.settlement.watched_addresses += self.params.address_step as u32;
             self.settlement.has_stepped = true;
         }
-        self.owners.push(owner);
+        self.accounts.open_address(owner);
         self.emit(Event::AddressOpened {
             request,
             owner,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AddressNumber, Digest, Epoch, FeeRate, Height, Key, Params, PlanNumber, Position, Purpose, Rules,
     Sequence, Timestamp, Uptime, Volume,
-    accounts::Accounts,
+    accounts::FIRST_FOUNDER,
     attestation::Attestations,
     basis::RecentBlocks,
     books::Tally,
@@ -42,7 +42,8 @@ pub(super) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     if state.network != Network::Regtest {
         state.raise_seasoning();
     }
-    Some(crate::encode(&state))
+    let no_pages = Vec::<Digest>::new();
+    Some(crate::encode(&(state.rules, no_pages, &state)))
 }
 
 /// The parameters, in their order. Today's further ones take the defaults that an old genesis file gets.
@@ -122,8 +123,6 @@ struct State {
     young: YoungCoins,
     withdrawals: Withdrawals,
     next_transfer: Sequence,
-    #[serde(skip_deserializing)]
-    owners: crate::owners::Owners,
     outflow: Outflow,
     pause: Pause,
     vault: Vault,
@@ -169,6 +168,28 @@ struct Settlement {
     watched_addresses: u32,
     #[serde(skip_deserializing)]
     has_stepped: bool,
+}
+
+#[derive(Deserialize)]
+struct Accounts {
+    changed: Vec<(u32, u64)>,
+    later: Vec<(Key, u64)>,
+    total: Amount,
+    refusals: Vec<(Key, u32)>,
+}
+
+/// Later accounts are numbered in the order of their keys. All is written as changes, which decoding folds into pages.
+impl Serialize for Accounts {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let keys: Vec<_> = self.later.iter().map(|(key, _)| key).collect();
+        let later = (0..).zip(self.later.iter().map(|(_, sats)| sats));
+        let founders = self.changed.iter().map(|(place, sats)| (FIRST_FOUNDER | place, sats));
+        let balances = later.chain(founders).map(|(number, sats)| (number, sats.saturating_add(1)));
+        let (no_pages, turn, addresses) = (Vec::<()>::new(), 0_u32, 0_u32);
+        let column = |changes: Vec<(u32, u64)>| (&no_pages, changes, turn);
+        let (balances, owners) = (column(balances.collect()), column(Vec::new()));
+        ((&no_pages, keys), balances, owners, addresses, self.total, &self.refusals).serialize(to)
+    }
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

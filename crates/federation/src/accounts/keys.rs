@@ -1,0 +1,105 @@
+//! The keys of the accounts that came after the founding, numbered from 0 in the order of their coming. The list only
+//! grows, so a full page never changes, and no choice of keys decides what goes where.
+
+use std::sync::{Arc, LazyLock};
+
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Key,
+    page::{MAX_BYTES, Page, SLOTS},
+};
+
+/// Each process draws its own, so that nobody can choose keys that share a bucket. No answer depends on it.
+static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
+
+/// One more byte of a key's hash, and then its number.
+type Hint = [u8; 5];
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Keys {
+    /// By their place in the list of pages.
+    #[serde(deserialize_with = "crate::decode_map")]
+    pages: OrdMap<usize, Page>,
+    /// Those that fill no page yet.
+    newest: Vector<Key>,
+    /// A hash table whose buckets are copied on write. It points into the pages, and so holds no key a second time.
+    #[serde(skip)]
+    buckets: OrdMap<u16, Arc<Vec<Hint>>>,
+}
+
+impl Keys {
+    pub fn count(&self) -> u32 {
+        (self.pages.len() * SLOTS + self.newest.len()) as u32
+    }
+
+    pub fn get(&self, number: u32) -> Option<Key> {
+        let number = number as usize;
+        match number.checked_sub(self.pages.len() * SLOTS) {
+            Some(place) => self.newest.get(place).copied(),
+            None => Some(Key(self.pages[&(number / SLOTS)].bytes().as_chunks().0[number % SLOTS])),
+        }
+    }
+
+    pub fn number(&self, key: &Key) -> Option<u32> {
+        let (bucket, [wanted, ..]) = hint(&key.0, 0);
+        let likely = self.buckets.get(&bucket)?.iter().filter(|[tag, ..]| *tag == wanted);
+        likely.map(|[_, number @ ..]| u32::from_le_bytes(*number)).find(|it| self.get(*it) == Some(*key))
+    }
+
+    /// The caller has checked that it is new.
+    pub fn push(&mut self, key: Key) -> u32 {
+        let number = self.count();
+        let (bucket, hint) = hint(&key.0, number);
+        let bucket = self.buckets.entry(bucket).or_default();
+        *bucket = Arc::new([&bucket[..], &[hint]].concat());
+        self.newest.push_back(key);
+        self.fold();
+        number
+    }
+
+    fn fold(&mut self) {
+        while self.newest.len() >= SLOTS {
+            let keys: Vec<_> = self.newest.slice(..SLOTS).iter().map(|key| key.0).collect();
+            self.pages.insert(self.pages.len(), Page::new(keys.into_flattened()));
+        }
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = &Page> {
+        self.pages.values()
+    }
+
+    /// Gives a decoded list its pages, unless they do not fit. A converted one has none yet, and this makes them.
+    pub fn fill(&mut self, pages: &mut impl Iterator<Item = Page>) -> Option<()> {
+        let fits = |page: &Page| page.bytes().len() == MAX_BYTES;
+        let filled = (0..self.pages.len()).map(|place| Some((place, pages.next().filter(fits)?)));
+        self.pages = filled.collect::<Option<_>>()?;
+        self.fold();
+        if self.count() > 0 {
+            self.index();
+        }
+        Some(())
+    }
+
+    /// Counts first, so that no bucket has room to spare.
+    fn index(&mut self) {
+        let hints = || {
+            let paged = self.pages().flat_map(|page| page.bytes().as_chunks().0);
+            let keys = paged.chain(self.newest.iter().map(|key| &key.0));
+            keys.enumerate().map(|(number, key)| hint(key, number as u32))
+        };
+        let mut sizes = vec![0_u32; 1 << u16::BITS];
+        hints().for_each(|(bucket, _)| sizes[usize::from(bucket)] += 1);
+        let mut buckets: Vec<_> = sizes.into_iter().map(|size| Vec::with_capacity(size as usize)).collect();
+        hints().for_each(|(bucket, hint)| buckets[usize::from(bucket)].push(hint));
+        let used = (0..=u16::MAX).zip(buckets).filter(|(_, hints)| !hints.is_empty());
+        self.buckets = used.map(|(bucket, hints)| (bucket, Arc::new(hints))).collect();
+    }
+}
+
+/// A key's bucket, and what that holds for it.
+fn hint(key: &[u8; 32], number: u32) -> (u16, Hint) {
+    let (hash, [a, b, c, d]) = (HASHER.hash_one(key), number.to_le_bytes());
+    (hash as u16, [(hash >> u16::BITS) as u8, a, b, c, d])
+}
