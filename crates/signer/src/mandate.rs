@@ -90,7 +90,7 @@ impl Mandate {
     }
 
     /// The transaction, unless it is for a key's proof.
-    pub(crate) fn planned(&self) -> Option<&Planned> {
+    pub fn planned(&self) -> Option<&Planned> {
         self.planned.as_deref()
     }
 

@@ -37,7 +37,8 @@ def check_transaction(facts, transaction, position):
     # A request can close a batch before an activation in the same block.
     active = [facts.epoch_at(position), facts.epoch_at(position - bool(payments))]
 
-    is_plain = (transaction.version, transaction.lock_time, outputs[-1]) == (bytes([3, 0, 0, 0]), bytes(4), HOOK)
+    term = sum(event["position"] <= position for event in facts.happened("cut")).to_bytes(4, "little")
+    is_plain = (transaction.version, transaction.lock_time, outputs[-1]) == (bytes([3, 0, 0, 0]), term, HOOK)
     is_plain = is_plain and set(transaction.sequences) == {255} and len({facts.coins[coin][1] for coin in inputs}) == 1
     has_change = payments < len(owners) and all(owner in active for owner in owners[payments:])
     yield "form", is_plain and has_change, txid

@@ -15,6 +15,7 @@
 //! | `links` | TCP between signers |
 //! | `log` | the bulletin, forks and all |
 //! | `confirmation` | polls, and what counts on a forked log |
+//! | `cuts` | the loss of the log, and those who cut it |
 //! | `chain` | the ledger node and its miner |
 //! | `people` | depositors and custodians |
 //! | `outsiders` | those who make a ledger hostile |

@@ -39,6 +39,20 @@ fn nobody_is_paid_twice_wherever_the_log_forks_in_a_handover() {
 }
 
 #[test]
+fn no_cut_loses_what_was_confirmed_and_all_work_gets_done_after_it() {
+    let outcomes: Vec<_> =
+        (0..32).into_par_iter().map(|seed| run(Scenario::cuts(seed), Trace::Off)).collect();
+    for (seed, outcome) in outcomes.iter().enumerate() {
+        assert!(outcome.failures.is_empty(), "seed {seed}: {:#?}", outcome.failures);
+    }
+    for reached in
+        ["cuts after a fork", "cuts that dropped blocks", "cuts while two committees confirm", "rival cuts"]
+    {
+        assert!(outcomes.iter().any(|it| it.counts.contains_key(reached)), "there were no {reached}");
+    }
+}
+
+#[test]
 fn a_deep_reorganisation_leaves_a_package_that_is_larger_than_a_block() {
     [10686, 14586, 15756, 16225].into_par_iter().map(Scenario::draw).for_each(passes);
 }

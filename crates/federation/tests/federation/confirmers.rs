@@ -8,13 +8,13 @@ use federation::{
 use crate::world::World;
 
 impl World {
-    fn reports_of(&mut self, members: impl IntoIterator<Item = usize>) {
+    pub fn reports_of(&mut self, members: impl IntoIterator<Item = usize>) {
         let report = self.honest_report();
         members.into_iter().for_each(|member| self.say(member, Statement::Report(report.clone())));
         self.step();
     }
 
-    fn confirming_sizes(&self) -> Vec<usize> {
+    pub fn confirming_sizes(&self) -> Vec<usize> {
         self.state.confirmers().map(|committee| committee.members.len()).collect()
     }
 

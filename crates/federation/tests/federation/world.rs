@@ -193,12 +193,22 @@ impl World {
         let outbox = std::mem::take(&mut self.outbox);
         let entries: Vec<Entry> =
             outbox.iter().map(|bytes| Entry::open(bytes, self.state.id()).unwrap()).collect();
-        let (before, size) = (self.state.clone(), federation::volume::size_of(&outbox));
-        let events = self.state.apply(&hash_at(self.now), self.now, size, &entries);
+        let (now, size) = (self.now, federation::volume::size_of(&outbox));
+        self.add_block(outbox, |state| state.apply(&hash_at(now), now, size, &entries))
+    }
+
+    /// Applies the block with these entries, and checks the books.
+    pub fn add_block(
+        &mut self,
+        outbox: Vec<Vec<u8>>,
+        apply: impl Fn(&mut State) -> Vec<Event>,
+    ) -> Vec<Event> {
+        let before = self.state.clone();
+        let events = apply(&mut self.state);
         self.history.add_block(&outbox, &events, &self.state);
         self.log.push((self.now, outbox));
         if let Some(twin) = &mut self.twin {
-            assert_eq!(twin.apply(&hash_at(self.now), self.now, size, &entries).len(), events.len());
+            assert_eq!(apply(twin).len(), events.len());
         }
         if !self.is_deceived {
             assert!(self.state.books().is_balanced(), "{:#?}", self.state.books());

@@ -86,6 +86,8 @@ pub enum FaultProfile {
     /// The classic faults, while accounts transfer, one that has split itself presses on the outflow limit, and
     /// members pause and unpause.
     Braked,
+    /// More replicas are destroyed than the log can bear, and people cut it.
+    Cut,
 }
 
 /// What can go wrong.
@@ -161,7 +163,7 @@ impl FaultProfile {
                 let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
-            Self::Greedy => Vec::new(),
+            Self::Greedy | Self::Cut => Vec::new(),
             Self::HostileLedger | Self::PatientLedger | Self::Priced => {
                 [&Kind::OUTSIDERS[..], &[Kind::Reorganisation, Kind::LostMempool]].concat()
             }

@@ -33,6 +33,8 @@ pub(super) fn follow(history: &History, activations: &[Activation]) -> (Terms, V
                         false => amended_volume = *volume,
                     }
                 }
+                // Its signatures are not on the log. The audit checks them.
+                Event::Cut { .. } => terms.push((position, terms[terms.len() - 1].1.clone())),
                 Event::MotionCarried { motion } => {
                     let Some(motion) = proposals.get(motion) else { continue };
                     let Action::Amend(amendment) = &motion.action else { continue };

@@ -28,10 +28,15 @@ pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
     }
 
     // Version 3 allows one unconfirmed generation, and that is the sponsor's.
-    let mut unsettled = HashSet::new();
+    let (mut unsettled, mut cuts) = (HashSet::new(), 0);
     for (_, event) in history.events() {
         match event {
+            Event::Cut { .. } => cuts += 1,
             Event::Planned { transaction } => {
+                let unsigned = transaction.unsigned();
+                if unsigned.lock_time.to_consensus_u32() != cuts || unsigned.is_lock_time_enabled() {
+                    found.push(format!("{} is not final, or its lock time is not {cuts}", transaction.txid));
+                }
                 if transaction.inputs.iter().any(|coin| unsettled.contains(&coin.outpoint.txid)) {
                     found.push(format!("{} spends a coin that has not settled", transaction.txid));
                 }

@@ -52,13 +52,34 @@ impl World {
     fn confirmed(&self, branch: &Branch, state: &State, anchors: &[(Member, Anchor)]) -> Position {
         let reached = |card: &Card| {
             let member = self.people.member(&card.identity);
-            if self.faults.forked_at.is_some() && self.scenario.corrupt.contains(&member) {
+            if self.has_other_branches() && self.scenario.corrupt.contains(&member) {
                 return Some(state.position());
             }
             let own = anchors.iter().filter(|(of, anchor)| *of == member && has(branch, anchor));
-            own.map(|(_, anchor)| anchor.position.min(state.position())).max()
+            own.map(|(_, anchor)| anchor.position.min(state.position()))
+                .max()
+                .filter(|it| *it >= state.term_start())
         };
         state.reached_by_quorum(reached).unwrap_or_default().max(state.confirmed_by_reports())
+    }
+
+    fn has_other_branches(&self) -> bool {
+        self.log.branches.len() + self.log.dropped.len() > 1
+    }
+
+    /// An answer to a poll can be shown at any later time, so every anchor counts that a host has ever had.
+    pub fn is_ever_confirmed(&self, branch: &Branch, position: Position) -> bool {
+        let anchors = &self.findings.anchors;
+        let own = |member| anchors.iter().filter(move |(of, anchor)| *of == member && has(branch, anchor));
+        let terms = branch.blocks[position.0 as usize..].chunk_by(|a, b| a.state.term() == b.state.term());
+        terms.into_iter().any(|blocks| {
+            let end = blocks[blocks.len() - 1].record.position;
+            let newest = |member| {
+                own(member).filter(|(_, it)| it.position <= end).max_by_key(|(_, it)| it.position).copied()
+            };
+            let anchors: Vec<_> = (0..self.scenario.signers()).filter_map(newest).collect();
+            blocks.iter().any(|block| self.confirmed(branch, &block.state, &anchors) >= position)
+        })
     }
 
     /// At the block of a handover that the scenario names, gives one branch just enough members for a quorum of the new
@@ -114,18 +135,9 @@ impl World {
                 }
             }
         }
-        // An answer to a poll can be shown at any later time, so every anchor counts that a host has ever had.
-        let anchors = &self.findings.anchors;
-        let is_confirmed = |branch: &Branch| {
-            let own =
-                |member| anchors.iter().filter(move |(of, anchor)| *of == member && has(branch, anchor));
-            let newest = |member| own(member).max_by_key(|(_, anchor)| anchor.position).copied();
-            let anchors: Vec<_> = (0..self.scenario.signers()).filter_map(newest).collect();
-            let mut own = branch.blocks[shared..].iter();
-            own.any(|block| self.confirmed(branch, &block.state, &anchors).0 >= shared as u64)
-        };
         let counts = |index: usize| {
-            is_confirmed(&self.log.branches[index]) || !plans[index].is_subset(&plans[1 - index])
+            self.is_ever_confirmed(&self.log.branches[index], Position(shared as u64))
+                || !plans[index].is_subset(&plans[1 - index])
         };
         let counted = (0..2).filter(|index| counts(*index)).count();
         if payers
@@ -142,6 +154,6 @@ impl World {
     }
 }
 
-fn has(branch: &Branch, anchor: &Anchor) -> bool {
+pub(super) fn has(branch: &Branch, anchor: &Anchor) -> bool {
     branch.blocks.get(anchor.position.0 as usize).is_some_and(|block| block.hash == anchor.hash)
 }

@@ -81,6 +81,8 @@ impl World {
             Fault::LogDisorder => self.faults.disorder_until = self.faults.disorder_until.max(until),
             Fault::LogClockSkew => self.faults.log_skew = (until, self.rng.gen_range(-5_000..=5_000)),
             Fault::Fork => self.fork(),
+            Fault::LostLog if !self.lose_log() => return Some(false),
+            Fault::LostLog => {}
             Fault::Reorg | Fault::DeepReorg => {
                 let blocks = self.rng.gen_range(if fault == Fault::Reorg {
                     1..depth

@@ -159,6 +159,7 @@ impl World {
             state.vault().flights().filter(|flight| flight.orphaned || is_owed(flight.planned.signer));
         let duties = [
             (state.active().is_some(), "no key is active"),
+            (!self.faults.is_cutting, "a cut is not over"),
             (state.books().unsettled.count == 0, "P4 is broken: an accepted withdrawal has not settled"),
             (!state.is_halted(), "the federation is halted"),
             (self.is_settled_on_chain(state), "the settled block is not on the chain"),
@@ -208,6 +209,7 @@ impl World {
         }
         self.count_fork_near_amendment();
         self.judge_branches();
+        self.judge_cuts();
         failures.append(&mut self.findings.failures);
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;
@@ -300,7 +302,10 @@ impl World {
     fn replays_alike(&self) -> bool {
         let mut state = State::new(&self.genesis, self.opening.clone());
         for block in &self.log.branches[0].blocks[1..] {
-            state.apply(&block.hash, block.timestamp, block.size, &block.record.entries);
+            match &block.cut {
+                Some(cut) => state.apply_cut(&block.hash, cut),
+                None => state.apply(&block.hash, block.timestamp, block.size, &block.record.entries),
+            };
         }
         state.snapshot() == self.log.state().snapshot()
     }

@@ -43,7 +43,7 @@ impl World {
     }
 
     pub fn append(&mut self, branch: usize, entry: Vec<u8>) {
-        let branch = &mut self.log.branches[branch];
+        let Some(branch) = self.log.branches.get_mut(branch) else { return };
         let class = match follower::replica::admit(&branch.head().state, &entry) {
             Ok(admitted) => admitted.class,
             // A corrupt leader admits anything.
@@ -61,6 +61,9 @@ impl World {
         }
         for index in 0..self.log.branches.len() {
             let branch = &self.log.branches[index];
+            if self.now >= branch.ends_at {
+                continue;
+            }
             let state = &branch.head().state;
             let pace =
                 if state.is_urgent() { URGENT_PACE } else { state.idle_block_ms().map_or(IDLE_PACE, ms) };
@@ -111,6 +114,7 @@ impl World {
             timestamp,
             state: Arc::new(state),
             record,
+            cut: None,
         });
         branch.blocks.push(Arc::clone(&block));
         branch.is_hurried = false;

@@ -6,6 +6,7 @@ mod brake;
 mod capacity;
 mod chain;
 mod confirmation;
+mod cuts;
 mod faults;
 mod greed;
 mod judge;
@@ -64,6 +65,7 @@ impl World {
             Due::Mine => self.mine(),
             Due::Order(order) => self.carry_out(*order),
             Due::Amend(amendment) => self.send_amendment(amendment),
+            Due::Cut(step) => self.go_on_cutting(step),
             Due::Round => {
                 self.look_after_money();
                 self.govern();

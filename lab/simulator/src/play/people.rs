@@ -91,7 +91,7 @@ impl World {
 
     pub fn carry_out(&mut self, order: Order) {
         let state = self.log.state();
-        let is_forked = self.log.branches.len() > 1;
+        let is_forked = self.faults.forked_at.is_some();
         if !is_forked
             && (self.has_handed_over(&state) && self.has_amended(&state)
                 || self.people.orders >= self.scenario.max_orders)

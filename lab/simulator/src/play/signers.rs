@@ -184,6 +184,12 @@ impl World {
             }
             Action::Reply(link, reply) => self.send(link, End::Dialler, Input::Reply(link, reply)),
             Action::Run(lane, job) => {
+                if let Job::Sign { mandate, .. } = &job
+                    && let Some(planned) = mandate.planned()
+                    && let Some(state) = self.signers.process(pid).and_then(|it| it.signer.state().cloned())
+                {
+                    self.judge_partial_signature(member, branch, &state, planned);
+                }
                 let work = CURVE_MULTIPLICATION * job.weight() as u32;
                 let queued = if lane == Lane::Background { ms(50) } else { ms(1) };
                 let delay = work + self.up_to(queued) + self.slowness(pid);
@@ -243,6 +249,11 @@ impl World {
         let (blocks, mut signable) = (&self.log.branches[host.branch].blocks, None);
         let (member, mut bytes) = (host.member, 0);
         for block in blocks.iter().skip(process.position + 1).take(RUN_BLOCKS) {
+            if host.is_stopped
+                && host.disk.last().is_none_or(|anchor| anchor.position < block.record.position)
+            {
+                return;
+            }
             bytes += block.bytes;
             match process.guard.observe(Anchor { position: block.record.position, hash: block.hash }) {
                 Ok(Step::Wait) => {}

@@ -121,6 +121,8 @@ pub enum Fault {
     Absence,
     /// The corrupt signers fall silent for good.
     Desertion,
+    /// The replicas are lost for good, and people cut the log.
+    LostLog,
 }
 
 impl Fault {

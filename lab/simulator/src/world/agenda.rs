@@ -43,4 +43,16 @@ pub(crate) enum Due {
     /// Depositors and custodians look at the log, and the judge at all of them.
     Round,
     Strike(Fault),
+    Cut(CutStep),
+}
+
+/// The steps of a cut, in their order.
+pub(crate) enum CutStep {
+    Begin,
+    /// An operator freezes its signer's anchor.
+    Stop(HostId),
+    Gather,
+    /// An operator installs the cut.
+    Take(HostId),
+    End,
 }

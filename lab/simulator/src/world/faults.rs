@@ -40,6 +40,8 @@ pub(crate) struct Faults {
     /// The block that carried the first rotation.
     pub handover_began: Option<federation::Position>,
     pub forked_at: Option<Time>,
+    /// From the loss of the log until every host has the same cut.
+    pub is_cutting: bool,
     /// When the last fault that has struck so far ends, of those that end at all.
     pub calm_from: Time,
 }

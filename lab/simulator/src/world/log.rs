@@ -1,15 +1,18 @@
 //! The log's blocks, each with the state after it.
 
 use bulletin::Hash;
-use federation::{Position, State, Timestamp};
+use federation::{Position, State, Timestamp, cut::Cut};
+use follower::anchor::Anchor;
 use harness::history::LogBlock;
 use std::sync::Arc;
 
-use crate::time::Time;
+use crate::time::{NEVER, Time};
 
 pub(crate) struct Log {
     /// One, until the bulletin forks. Clients and the judge go by the first.
     pub branches: Vec<Branch>,
+    /// Those that cuts have left behind, and that no host follows any more.
+    pub dropped: Vec<Branch>,
     /// Every entry so far, for a corrupt leader to repeat.
     pub seen: Vec<Vec<u8>>,
 }
@@ -20,6 +23,8 @@ pub(crate) struct Branch {
     pub blocks: Vec<Arc<Block>>,
     pub waiting: Vec<Vec<u8>>,
     pub is_hurried: bool,
+    /// When its replicas are gone.
+    pub ends_at: Time,
 }
 
 pub(crate) struct Block {
@@ -32,6 +37,8 @@ pub(crate) struct Block {
     pub timestamp: Timestamp,
     pub state: Arc<State>,
     pub record: LogBlock,
+    /// Only a cut block has this.
+    pub cut: Option<Cut>,
 }
 
 impl Log {
@@ -54,11 +61,23 @@ impl Log {
             timestamp: Timestamp(0),
             state,
             record,
+            cut: None,
         });
         Self {
-            branches: vec![Branch { blocks: vec![genesis], waiting: Vec::new(), is_hurried: false }],
+            branches: vec![Branch {
+                blocks: vec![genesis],
+                waiting: Vec::new(),
+                is_hurried: false,
+                ends_at: NEVER,
+            }],
+            dropped: Vec::new(),
             seen: Vec::new(),
         }
+    }
+
+    /// The anchor of a signer that has no block.
+    pub fn origin(&self) -> Anchor {
+        Anchor { position: Position(0), hash: self.branches[0].blocks[0].hash }
     }
 
     /// The newest state.

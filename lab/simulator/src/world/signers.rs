@@ -32,6 +32,10 @@ pub(crate) struct Host {
     pub lies: BTreeSet<Lie>,
     /// The branch of the log that it is shown.
     pub branch: usize,
+    /// Whether its anchor is frozen.
+    pub is_stopped: bool,
+    /// The branch of the cut that it has yet to take.
+    pub next_branch: Option<usize>,
     /// Whether its operator has it in service.
     pub in_service: bool,
     pub down_until: Time,
