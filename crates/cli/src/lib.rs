@@ -8,6 +8,7 @@ mod audit;
 mod card;
 mod completions;
 mod config;
+mod cut;
 mod genesis;
 mod keys;
 mod list;
@@ -64,6 +65,8 @@ pub enum Command {
     Motion(motion::Args),
     /// In an emergency: vote to pause withdrawals and transfers.
     Pause(pause::Args),
+    /// In an emergency: go on with new replicas, once too many are lost or the log has forked.
+    Cut(cut::Args),
     /// Show the federation's keys, members, books and alarms.
     Status(status::Args),
     /// Watch a rotation, live.
@@ -100,6 +103,7 @@ impl Command {
             Self::Config(args) => config::run(args),
             Self::Motion(args) => motion::run(args),
             Self::Pause(args) => pause::run(args),
+            Self::Cut(args) => cut::run(args),
             Self::Status(args) => status::run(args),
             Self::Watch(args) => watch::run(args),
             Self::List(args) => list::run(args),

@@ -14,8 +14,8 @@ use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation, Stan
 use operator::{card, files};
 use serde_json::json;
 
-use crate::options::{Gateways, PassphraseFile};
-use crate::print::{Format, aligned};
+use crate::options::{Gateways, NewReplicas, PassphraseFile};
+use crate::print::{Format, aligned, is_answered};
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -110,15 +110,8 @@ enum NewAction {
     Rotate(NewCommittee),
     /// End this volume of the log, and begin the next with these changes to its replicas, parameters or rules.
     Amend {
-        /// The replicas that leave.
-        #[arg(long, value_name = "NAME", num_args = 1..)]
-        remove_replica: Vec<String>,
-        /// The cards of the replicas that join. They must be running, since each is asked to sign for the amendment.
-        #[arg(long, value_name = "FILE", num_args = 1..)]
-        add_replica: Vec<PathBuf>,
-        /// The replicas to list first, so that they lead [default: today's order, and newcomers last].
-        #[arg(long, value_name = "NAME", num_args = 1..)]
-        leaders: Vec<String>,
+        #[command(flatten)]
+        replicas: NewReplicas,
         /// Change a parameter. `custody status` lists them.
         #[arg(long = "set", value_name = "NAME=VALUE", value_parser = crate::options::setting)]
         settings: Vec<(String, String)>,
@@ -215,10 +208,9 @@ impl NewAction {
         let state = log.state();
         Ok(match self {
             Self::Rotate(committee) => committee.read()?.action(state)?,
-            Self::Amend { remove_replica: remove, add_replica, leaders, settings, rules, committee } => {
-                let add = add_replica.iter().map(|path| card::read_replica(path)).collect::<Result<_>>()?;
+            Self::Amend { replicas, settings, rules, committee } => {
                 let rotation = committee.map(NewCommittee::read).transpose()?;
-                Changes { remove, add, leaders, settings, rules: rules.map(Rules), rotation }
+                Changes { replicas: replicas.read()?, settings, rules: rules.map(Rules), rotation }
                     .action(log)
                     .await?
             }
@@ -328,12 +320,9 @@ fn confirm(proposal: &Proposal, reviewed: Option<Digest>) -> Result<()> {
     ensure!(reviewed.is_some() || stdin().is_terminal(), "nobody is here to confirm: give the motion's --id");
     eprintln!("{}", aligned(proposal));
     if reviewed.is_none() {
-        eprint!(
-            "Are these the basis and the id that `custody motion show` gave you? Type `approve` to sign: "
-        );
-        let mut answer = String::new();
-        stdin().read_line(&mut answer)?;
-        ensure!(answer.trim() == "approve", "nothing was signed");
+        let question =
+            "Are these the basis and the id that `custody motion show` gave you? Type `approve` to sign: ";
+        ensure!(is_answered(question, "approve")?, "nothing was signed");
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use federation::Key;
 use gateway::api::AccountName;
 use keys::KeyFile;
+use operator::{card, motion::ReplicaChanges};
 
 #[derive(clap::Args)]
 pub(crate) struct Gateways {
@@ -44,6 +45,27 @@ impl PassphraseFile {
 
     pub(crate) fn unlock<K: KeyFile>(&self, key_file: &Path) -> Result<K, keys::Error> {
         K::unlock(key_file, self.path())
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct NewReplicas {
+    /// The replicas that leave.
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    remove_replica: Vec<String>,
+    /// The cards of the replicas that join. For an amendment they must be running, since each is asked to sign it.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add_replica: Vec<PathBuf>,
+    /// The replicas to list first, so that they lead [default: today's order, and newcomers last].
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    leaders: Vec<String>,
+}
+
+impl NewReplicas {
+    pub(crate) fn read(self) -> anyhow::Result<ReplicaChanges> {
+        let add =
+            self.add_replica.iter().map(|path| card::read_replica(path)).collect::<anyhow::Result<_>>()?;
+        Ok(ReplicaChanges { remove: self.remove_replica, add, leaders: self.leaders })
     }
 }
 

@@ -40,6 +40,14 @@ pub fn aligned(text: impl Display) -> String {
     String::from_utf8_lossy(&table).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
 }
 
+/// Asks the person at the terminal to type this word.
+pub(crate) fn is_answered(question: &str, word: &str) -> io::Result<bool> {
+    eprint!("{question}");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(answer.trim() == word)
+}
+
 /// A reader that has had enough, as `head` does, is no error.
 pub fn to_stdout(text: &str) -> anyhow::Result<()> {
     match io::stdout().write_all(text.as_bytes()) {

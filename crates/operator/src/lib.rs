@@ -12,6 +12,7 @@ pub mod card;
 pub mod checks;
 pub mod completeness;
 pub mod config;
+pub mod cut;
 mod defaults;
 pub mod depositor;
 pub mod files;

@@ -102,6 +102,14 @@ enum Command {
         #[arg(long, value_name = "LIST")]
         members: Option<String>,
     },
+    /// Cut the log, as operators and custodians would once its replicas are lost. No node need be running.
+    Cut {
+        #[command(flatten)]
+        folder: Folder,
+        /// All the replicas of the next volume, such as b3-b6.
+        #[arg(long, value_name = "LIST")]
+        replicas: String,
+    },
     /// Give signers that have been rotated out new keys and cards, and restart them.
     Renew {
         #[command(flatten)]
@@ -248,6 +256,17 @@ async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
             let vote = devnet.amend(amendment).await?;
             devnet.list_mirrors()?;
             carried(format!("volume {} is open", vote.volume), &vote)
+        }
+        Command::Cut { folder, replicas } => {
+            let cut = open(&folder.dir)?.cut(&expand_replicas(&replicas)?)?;
+            Ok((
+                format!(
+                    "the log is cut after block {}, and goes on in volume {}",
+                    cut.position,
+                    cut.volume + 1
+                ),
+                json!(cut),
+            ))
         }
         Command::Renew { folder, members } => {
             let cards = open(&folder.dir)?.renew(&expand_names(&members)?).await?;

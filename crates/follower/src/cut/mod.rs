@@ -26,7 +26,7 @@ use self::file::CutFile;
 pub use self::{
     file::read_exported,
     make::{install, is_ancestor, parent, read, reseal, state_at, verify, write},
-    stop::freeze,
+    stop::{freeze, stop_in},
 };
 use crate::{Error, Federation, anchor::Anchor};
 

@@ -48,3 +48,16 @@ pub fn freeze(federation: &Federation, data_dir: &Path) -> Result<(Term, Anchor)
         }
     }
 }
+
+/// The same for a member that will name another anchor than its own. Its signer may have no records, but must have been started.
+pub fn stop_in(federation: &Federation, data_dir: &Path, term: Term) -> Result<(), Error> {
+    federation.check_folder(data_dir)?;
+    let (own, Mark(path)) = (with_adopted_cuts(federation, data_dir)?.term(), Mark::new(data_dir, term));
+    if own != term {
+        return Err(Error::file(
+            data_dir,
+            format!("this signer has taken {own} cuts, and that member has taken {term}"),
+        ));
+    }
+    create_file(&path).map(drop).map_err(|error| Error::file(&path, error))
+}

@@ -41,6 +41,17 @@ pub fn federation_of(file: &Path) -> Result<Federation> {
     Ok(service::config::load::<AnyNode>(file)?.follower.load(file)?)
 }
 
+/// The same, with the snapshots of a node that is no signer to start from.
+pub fn federation_with_snapshots_of(file: &Path) -> Result<Federation> {
+    #[derive(Deserialize)]
+    struct AnyNode {
+        data_dir: std::path::PathBuf,
+    }
+    let (mut federation, node) = (federation_of(file)?, service::config::load::<AnyNode>(file)?);
+    federation.borrow_unsigned_snapshots(&service::config::resolve(file, &node.data_dir));
+    Ok(federation)
+}
+
 #[cfg(test)]
 mod tests {
     use clap::ValueEnum;

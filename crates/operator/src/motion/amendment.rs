@@ -13,14 +13,39 @@ use crate::founding::put_first;
 use crate::log::Log;
 use crate::words::names;
 
-/// Changes to today's volume.
-pub struct Changes {
+/// Changes to today's replicas.
+pub struct ReplicaChanges {
     /// The names of the replicas that leave.
     pub remove: Vec<String>,
     /// The cards of those that join.
     pub add: Vec<Replica>,
     /// The names of those to list first.
     pub leaders: Vec<String>,
+}
+
+impl ReplicaChanges {
+    /// The next volume's replicas.
+    pub(crate) fn apply(self, state: &State) -> Result<Vec<Replica>> {
+        let Amendment { volume, mut replicas, .. } = state.amendment();
+        for name in &self.remove {
+            let place = replicas.iter().position(|replica| replica.name == *name);
+            replicas.remove(place.with_context(|| format!("volume {volume} has no replica {name}"))?);
+        }
+        for card in self.add {
+            let name = &card.name;
+            let taken = replicas.iter().any(|replica| replica.name == *name);
+            ensure!(!taken, "{name} is a replica already; to replace it, also give --remove-replica {name}");
+            replicas.push(card);
+        }
+        put_first(&mut replicas, &self.leaders)?;
+        Ok(replicas)
+    }
+}
+
+/// Changes to today's volume.
+pub struct Changes {
+    /// How the replicas change.
+    pub replicas: ReplicaChanges,
     /// The parameters that change.
     pub settings: Vec<(String, String)>,
     /// The next version of the rules, if it changes.
@@ -33,18 +58,8 @@ impl Changes {
     /// The action that makes these changes, with the signatures of the replicas that must sign. The state machine judges it.
     pub async fn action(self, log: &Log) -> Result<Action> {
         let state = log.state();
-        let Amendment { volume, rules, mut replicas, mut params, .. } = state.amendment();
-        for name in &self.remove {
-            let place = replicas.iter().position(|replica| replica.name == *name);
-            replicas.remove(place.with_context(|| format!("volume {volume} has no replica {name}"))?);
-        }
-        for card in self.add {
-            let name = &card.name;
-            let taken = replicas.iter().any(|replica| replica.name == *name);
-            ensure!(!taken, "{name} is a replica already; to replace it, also give --remove-replica {name}");
-            replicas.push(card);
-        }
-        put_first(&mut replicas, &self.leaders)?;
+        let Amendment { volume, rules, mut params, .. } = state.amendment();
+        let replicas = self.replicas.apply(state)?;
         for (name, text) in self.settings {
             let value =
                 text.parse().with_context(|| format!("`{name}` must be a whole number, not {text:?}"))?;

@@ -16,7 +16,7 @@ mod standing;
 mod submit;
 
 pub use self::actions::{Rotation, abandon, check_fork, check_lost, last_common_block, release, release_all};
-pub use self::amendment::Changes;
+pub use self::amendment::{Changes, ReplicaChanges};
 pub use self::approval::{Approval, Vote};
 pub use self::dust::check_dust;
 pub use self::preflight::preflight;

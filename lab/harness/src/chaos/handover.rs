@@ -19,7 +19,7 @@ use crate::{
 
 /// Healthy members end a phase sooner than a process can be killed. During a ceremony their entries therefore
 /// take this much longer to reach the log.
-const CEREMONY_LAG: Duration = Duration::from_millis(400);
+pub(super) const CEREMONY_LAG: Duration = Duration::from_millis(400);
 
 pub(super) struct Handover {
     world: Arc<World>,
@@ -135,7 +135,7 @@ impl World {
         Ok(carried)
     }
 
-    fn note(&self, fault: &Fault, old: Epoch) {
+    pub(super) fn note(&self, fault: &Fault, old: Epoch) {
         let state = self.recorder.state();
         let (hit, Fault { kind, nodes, duration_ms, .. }) = (Phase::of(&state, old), fault);
         let whom = if nodes.len() > 8 { format!("{} nodes", nodes.len()) } else { nodes.join(" ") };

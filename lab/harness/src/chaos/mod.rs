@@ -8,6 +8,7 @@
 //! A seed fixes the faults, the liars and the load. It cannot fix the system's timing.
 
 mod brake;
+mod cuts;
 mod faults;
 mod greedy;
 mod handover;
@@ -97,6 +98,10 @@ pub async fn run(
         !is_greedy || plan.faults.is_empty(),
         Usage("the greedy profile has attacks, and no --faults".into())
     );
+    ensure!(
+        plan.profile != FaultProfile::Cut || plan.faults.is_empty() && plan.handovers == 2,
+        Usage("the profile `cut` has two handovers, and no --faults".into())
+    );
     let (options, plan) = &with_profile(options, plan);
     let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
     let mut script = Script::new(&devnet, ChaCha8Rng::seed_from_u64(plan.seed), &plan.faults);
@@ -139,6 +144,7 @@ pub async fn run(
             None if plan.profile == FaultProfile::Braked => {
                 world.braking(plan, world.endure(plan, &mut script)).await
             }
+            None if plan.profile == FaultProfile::Cut => world.endure_cuts(plan).await,
             None => world.endure(plan, &mut script).await,
         }
     };
@@ -168,6 +174,9 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
             Options { spare_replicas: options.spare_replicas.max(plan.handovers), ..options.clone() },
             plan,
         );
+    }
+    if plan.profile == FaultProfile::Cut {
+        return (cuts::with_spares(options), Plan { lies: Vec::new(), ..plan });
     }
     if plan.profile == FaultProfile::Braked {
         return (brake::with_limit(options), plan);
@@ -250,7 +259,8 @@ impl World {
             let breaches = hostile::judge(&history, &lock(&self.upsets_us));
             report.failures.extend(breaches.iter().map(ToString::to_string));
         }
-        let audit = follower::audit::live(devnet.federation(), None).await.context("the audit")?;
+        let audit =
+            follower::audit::live(&devnet.federation().with_cut_files()?, None).await.context("the audit")?;
         report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));
         Ok(())
     }

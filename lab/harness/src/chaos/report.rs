@@ -42,6 +42,8 @@ pub struct Report {
     pub handovers: usize,
     /// Amendments that were carried.
     pub amendments: usize,
+    /// Cuts of the log.
+    pub cuts: usize,
     /// Ceremonies that faults aborted. Each was tried again.
     pub aborted_ceremonies: usize,
     /// Requests.
@@ -99,6 +101,8 @@ impl Report {
         self.handovers = count(|event| matches!(event, Event::Retired { .. }));
         self.amendments = count(|event| matches!(event, Event::VolumeOpened { by_size: false, .. }));
         self.aborted_ceremonies = count(|event| matches!(event, Event::CeremonyAborted { .. }));
+        self.cuts = count(|event| matches!(event, Event::Cut { .. }));
+        self.amendments -= self.cuts;
         let is_accepted = |answer: &Answer| matches!(answer, Answer::Accepted(_));
         self.accepted = history.exchanges.iter().filter(|it| it.answers.iter().any(is_accepted)).count();
         self.sent = history.exchanges.len();

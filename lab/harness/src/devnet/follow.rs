@@ -10,7 +10,7 @@ use crate::patiently;
 
 /// A follower whose state is the present one.
 pub(super) async fn caught_up(federation: &Federation) -> Result<Follower> {
-    let mut follower = Follower::start(federation, follower::Options::default()).await?;
+    let mut follower = Follower::start(&federation.with_cut_files()?, follower::Options::default()).await?;
     patiently("the log to answer", async {
         // The log may have yet to begin.
         while !follower.next().await?.caught_up {}

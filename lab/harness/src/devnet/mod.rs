@@ -2,6 +2,7 @@
 
 mod bundle;
 mod configs;
+mod cut;
 mod follow;
 mod funding;
 mod init;

@@ -2,7 +2,9 @@
 
 use std::{
     collections::BTreeMap,
+    pin::pin,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -74,30 +76,56 @@ impl Kept {
 /// The thread ends when the last receiver of states is dropped.
 pub(super) fn follow(
     federation: &Federation,
-    mut state: State,
+    state: State,
     kept: Arc<Mutex<Kept>>,
 ) -> watch::Receiver<Arc<State>> {
     let (states, receiver) = watch::channel(Arc::new(state.clone()));
-    let (mut reader, runtime) = (Reader::new(federation), Handle::current());
+    let (federation, runtime) = (federation.clone(), Handle::current());
     let run = async move {
         loop {
-            let block = tokio::select! {
-                block = reader.next() => block,
+            let outcome = tokio::select! {
+                outcome = read_until_a_cut(&federation, state.clone(), &kept, &states) => outcome,
                 () = states.closed() => return,
             };
-            match block {
-                Ok(block) => apply(&mut state, &block, &kept),
-                Err(fork) => return lock(&kept).fork = Some(fork.to_string()),
+            if let Err(fork) = outcome {
+                return lock(&kept).fork = Some(fork.to_string());
             }
-            reader.turn_to(state.volume());
-            states.send_replace(Arc::new(state.clone()));
         }
     };
     std::thread::spawn(move || runtime.block_on(run));
     receiver
 }
 
-fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
+/// A cut may drop blocks that we have kept, so after each the log is read again from its start.
+async fn read_until_a_cut(
+    federation: &Federation,
+    mut state: State,
+    kept: &Mutex<Kept>,
+    states: &watch::Sender<Arc<State>>,
+) -> Result<()> {
+    let federation = federation.with_cut_files()?;
+    let (mut reader, next_cut) = (Reader::new(&federation), federation.cut_path(federation.term() + 1));
+    let clock_offset_us = lock(kept).clock_offset_us;
+    *lock(kept) = Kept { clock_offset_us, ..Kept::default() };
+    let mut cut = pin!(async {
+        while !next_cut.exists() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    loop {
+        let block = tokio::select! {
+            block = reader.next() => block?,
+            () = &mut cut => return Ok(()),
+        };
+        apply(&federation, &mut state, &block, kept)?;
+        reader.turn_to(state.volume());
+        if state.term() == federation.term() {
+            states.send_replace(Arc::new(state.clone()));
+        }
+    }
+}
+
+fn apply(federation: &Federation, state: &mut State, block: &Block, kept: &Mutex<Kept>) -> Result<()> {
     let (id, time_us) = (*state.id(), block.timestamp_ms * 1_000);
     let offset_us = service::now_us() as i64 - time_us as i64;
     let entries: Vec<_> = block.entries.iter().map(|bytes| &**bytes).collect();
@@ -106,12 +134,7 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
     let kinds: Vec<_> = opened.iter().map(|entry| kind_of(entry.as_ref())).collect();
     let entries: Vec<Entry> = opened.into_iter().flatten().collect();
     let gap_ms = state.active().map_or(0, |_| block.timestamp_ms.saturating_sub(state.now().0));
-    let events = state.apply(
-        &block.hash,
-        Timestamp(block.timestamp_ms),
-        federation::volume::size_of(&block.entries),
-        &entries,
-    );
+    let events = federation.apply(state, block, &entries)?;
     let mut kept = lock(kept);
     kept.unconfirmed.extend(verdicts);
     (kept.tally.position, kept.tally.time) = (state.position(), state.now());
@@ -133,6 +156,7 @@ fn apply(state: &mut State, block: &Block, kept: &Mutex<Kept>) {
             events,
         });
     }
+    Ok(())
 }
 
 /// Waits, for as long as it takes, for a state that passes the test.

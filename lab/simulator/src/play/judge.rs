@@ -294,7 +294,12 @@ impl World {
                 timestamp_ms,
                 entries: bytes.into_iter().map(Into::into).collect(),
             };
-            auditor.apply(&ordered, entries)?;
+            match &block.cut {
+                Some(cut) => {
+                    auditor.apply_with(&ordered, &[], |state| Ok(state.apply_cut(&block.hash, cut)))?
+                }
+                None => auditor.apply(&ordered, entries)?,
+            }
         }
         auditor.finish()
     }

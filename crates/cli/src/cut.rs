@@ -1,0 +1,193 @@
+//! `custody cut`: going on without the replicas.
+
+use std::io::{IsTerminal, stdin};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use federation::{Digest, Rules};
+use follower::Federation;
+use keys::{KeyFile, SignerKeys};
+use operator::cut::{self, Draft, OwnSigner, Summary};
+use operator::files;
+use serde_json::json;
+use service::config::{load, resolve};
+
+use crate::options::{NewReplicas, PassphraseFile};
+use crate::print::{Format, aligned, is_answered};
+
+#[derive(clap::Args)]
+#[command(after_help = "\
+The steps, of which the runbook has more:
+  custody cut stop --out alice.stop                                      (each operator)
+  custody cut new *.stop --remove-replica bob --add-replica erin.replica (one operator)
+  custody cut check draft.cut                                            (each custodian)
+  custody cut approve draft.cut --id ID --out alice.approval             (on the cold machine)
+  custody cut finish draft.cut *.approval                                (one operator)
+  custody cut install final.cut --config gateway.toml                    (for each node)")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    passphrase: PassphraseFile,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Stop your signer from taking further blocks, until a cut. This cannot be undone. The signer may be up or down.
+    Stop {
+        /// The configuration of your signer.
+        #[arg(long, value_name = "FILE", default_value = "signer.toml")]
+        config: PathBuf,
+        /// The stop to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// After a split or a lost disk: stop where this member has, whatever your signer had confirmed. It then counts as faulty.
+        #[arg(long, value_name = "STOP")]
+        join: Option<PathBuf>,
+        /// Do not ask.
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Draft a cut from the members' stops and your signer's records.
+    New {
+        /// All the stops that you have, your own among them.
+        #[arg(required = true)]
+        stops: Vec<PathBuf>,
+        /// The configuration of your signer.
+        #[arg(long, value_name = "FILE", default_value = "signer.toml")]
+        config: PathBuf,
+        #[command(flatten)]
+        replicas: NewReplicas,
+        /// Upgrade to this version of the rules.
+        #[arg(long, value_name = "VERSION")]
+        rules: Option<u32>,
+        /// The draft to create.
+        #[arg(long, value_name = "FILE", default_value = "draft.cut")]
+        out: PathBuf,
+    },
+    /// Check a draft or a finished cut, and show it.
+    Check {
+        cut: PathBuf,
+        #[command(flatten)]
+        start: Start,
+    },
+    /// On the cold machine: show a draft, and sign it.
+    Approve {
+        draft: PathBuf,
+        /// The cut's id, as `check` printed it on a machine of yours.
+        #[arg(long)]
+        id: Digest,
+        /// The id of a cut that you have approved, and that will never be installed.
+        #[arg(long, value_name = "ID")]
+        instead_of: Option<Digest>,
+        /// The federation's genesis file.
+        #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+        genesis: PathBuf,
+        /// The custodian's key file.
+        #[arg(long, value_name = "FILE", default_value = "custodian.key")]
+        key: PathBuf,
+        /// The approval to create.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Add the custodians' approvals to a draft.
+    Finish {
+        draft: PathBuf,
+        #[arg(required = true)]
+        approvals: Vec<PathBuf>,
+        #[command(flatten)]
+        start: Start,
+        /// The finished cut to create.
+        #[arg(long, value_name = "FILE", default_value = "final.cut")]
+        out: PathBuf,
+    },
+    /// Check a finished cut, and put it beside the genesis file. A running node then takes it by itself.
+    Install {
+        cut: PathBuf,
+        #[command(flatten)]
+        start: Start,
+    },
+}
+
+/// Where a replay of the log starts.
+#[derive(clap::Args)]
+struct Start {
+    /// The federation's genesis file.
+    #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+    genesis: PathBuf,
+    /// Use the genesis file and the snapshots of the node with this configuration.
+    #[arg(long, value_name = "FILE", conflicts_with = "genesis")]
+    config: Option<PathBuf>,
+}
+
+impl Start {
+    fn federation(self, passphrase: &PassphraseFile) -> Result<Federation> {
+        match self.config {
+            None => Ok(Federation::load(&self.genesis)?),
+            Some(file) if load::<signer::Config>(&file).is_ok() => {
+                Ok(own_signer(&file, passphrase)?.federation)
+            }
+            Some(file) => operator::config::federation_with_snapshots_of(&file),
+        }
+    }
+}
+
+fn own_signer(file: &Path, passphrase: &PassphraseFile) -> Result<OwnSigner> {
+    let config: signer::Config = load(file)?;
+    let configured = config.passphrase_file.map(|path| resolve(file, &path));
+    let keys =
+        SignerKeys::unlock(resolve(file, &config.key_file), passphrase.path().or(configured.as_deref()))?;
+    let (mut federation, data_dir) = (config.follower.load(file)?, resolve(file, &config.data_dir));
+    federation.borrow_snapshots(&data_dir, keys.identity.public().into());
+    Ok(OwnSigner { federation, data_dir, keys })
+}
+
+pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
+    service::harden();
+    match command {
+        Command::Stop { config, out, join, yes } => {
+            ensure!(
+                yes || stdin().is_terminal(),
+                "a stop cannot be undone, and nobody is here to confirm: give --yes"
+            );
+            let question =
+                "Your signer will take no further block until the log is cut. Type `stop` to go on: ";
+            ensure!(yes || is_answered(question, "stop")?, "nothing was stopped");
+            let signer = own_signer(&config, &passphrase)?;
+            let stop = join.map_or_else(|| signer.stop(&out), |other| signer.stop_with(&other, &out))?;
+            let text =
+                format!("Stopped at block {}. Send {} to the other operators.", stop.position, out.display());
+            format.print_as(
+                &json!({ "term": stop.term, "position": stop.position, "hash": stop.hash, "file": out }),
+                text,
+            )
+        }
+        Command::New { stops, config, replicas, rules, out } => {
+            let draft = Draft { stops, replicas: replicas.read()?, rules: rules.map(Rules) };
+            format.print(&draft.write(&own_signer(&config, &passphrase)?, &out)?)
+        }
+        Command::Check { cut, start } => format.print(&cut::check(&start.federation(&passphrase)?, &cut)?),
+        Command::Approve { draft, id, instead_of, genesis, key, out } => {
+            let (federation, cut) = (files::read_genesis(&genesis)?.id, follower::cut::read(&draft)?.cut);
+            let summary = Summary::unchecked(federation, cut.clone());
+            ensure!(summary.id == id, "this is not the cut that you checked: its id is {}", summary.id);
+            eprintln!("{}", aligned(summary));
+            cut::approve((&federation, &cut), (&key, &passphrase.unlock(&key)?), instead_of, &out)?;
+            let text = format!("Approved. Take {} to whoever made the draft.", out.display());
+            format.print_as(&json!({ "id": id, "file": out }), text)
+        }
+        Command::Finish { draft, approvals, start, out } => {
+            format.print(&cut::finish(&start.federation(&passphrase)?, &draft, &approvals, &out)?)
+        }
+        Command::Install { cut, start } => {
+            let file = cut::install(&start.federation(&passphrase)?, &cut)?;
+            let text = format!(
+                "Installed as {}. Keep it for good, and back it up with the genesis file.",
+                file.display()
+            );
+            format.print_as(&json!({ "file": file }), text)
+        }
+    }
+}
