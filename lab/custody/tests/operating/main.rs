@@ -4,6 +4,7 @@
 
 mod amendments;
 mod archives;
+mod cuts;
 mod documents;
 mod founders;
 mod machine;

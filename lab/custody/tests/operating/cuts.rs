@@ -1,0 +1,185 @@
+//! Operators cut the log as the runbook says, and make the mistakes that people make at night.
+
+use std::fs;
+
+use federation::{Digest, Position, Term, cut::Stop};
+use keys::{KeyFile, SignerKeys};
+
+use crate::documents::step;
+use crate::founders::{Founders, Operator};
+use crate::machine::{Machine, eventually, labelled};
+
+const ALICE: usize = 0;
+const BOB: usize = 1;
+const CAROL: usize = 2;
+const DAVE: usize = 3;
+
+impl Founders {
+    /// Carol and Dave lose their replicas, keys and all, and make new ones.
+    async fn lose_two_replicas(&mut self) {
+        for index in [CAROL, DAVE] {
+            self.operators[index].hot.kill("bulletin").await;
+        }
+        for Operator { hot, .. } in &mut self.operators {
+            hot.discard(".replica");
+            hot.set("LOST", "carol dave");
+        }
+        for index in [CAROL, DAVE] {
+            let Operator { hot, name, .. } = &self.operators[index];
+            hot.run("rm -r replica.key bulletin-data").await;
+            hot.step("replica-card").await;
+            self.hand_out(&format!("{name}.replica"), index);
+        }
+    }
+
+    /// Gives the operator that has stopped at the highest block.
+    async fn stop(&self, operators: &[usize]) -> usize {
+        let mut positions = Vec::new();
+        for &index in operators {
+            let Operator { hot, name, .. } = &self.operators[index];
+            hot.run(&format!("{} --yes", step("cut-stop").trim())).await;
+            let again = hot.json(&format!("cut stop --yes --out {name}.stop")).await;
+            positions.push((again["position"].as_u64().unwrap(), index));
+            self.hand_out(&format!("{name}.stop"), index);
+        }
+        positions.into_iter().max().unwrap().1
+    }
+
+    async fn approve_cut(&mut self, gatherer: usize, voter: usize) {
+        self.hand_out("draft.cut", gatherer);
+        let Operator { name, hot, cold, .. } = &mut self.operators[voter];
+        let id = labelled(&hot.step("cut-check").await, "Cut id");
+        hot.carry("draft.cut", cold);
+        cold.set("CUT", id).step("cut-approve").await;
+        let approval = format!("{name}.approval");
+        self.operators[voter].cold.carry(&approval, &self.operators[gatherer].hot);
+    }
+
+    async fn finish_and_install(&mut self, gatherer: usize) {
+        self.operators[gatherer].hot.step("cut-finish").await;
+        self.hand_out("final.cut", gatherer);
+        for Operator { hot, .. } in &self.operators {
+            hot.step("cut-install").await;
+        }
+        for index in [CAROL, DAVE] {
+            self.operators[index].hot.start("bulletin");
+        }
+    }
+
+    async fn assert_all_is_well_after(&self, withdrawals: u64) {
+        for operator in &self.operators {
+            let is_ready = async || {
+                (operator.signer_is_ready().await && operator.replica_is_ready().await).then_some(())
+            };
+            eventually(operator.name, is_ready).await;
+        }
+        self.alice().await_json("status", "/caught_up", true).await;
+        self.assert_pays().await;
+        let audit = self.alice().run("custody audit --genesis genesis.toml").await;
+        assert!(audit.contains(&format!(" {} withdrawals", withdrawals + 1)), "{audit}");
+    }
+}
+
+#[tokio::test]
+async fn custodians_go_on_once_more_than_f_replicas_are_lost() {
+    let mut founders = Founders::found().await;
+    founders.operators[DAVE].hot.kill("signer").await;
+    founders.assert_pays().await;
+    founders.lose_two_replicas().await;
+
+    founders.alice().assert_fails(step("cut-stop"), "give --yes").await;
+    let first = founders.stop(&[ALICE, DAVE]).await;
+    founders.operators[first].hot.assert_fails(step("cut-new"), "and has 2. Ask bob, carol for theirs").await;
+    founders.operators[BOB].hot.assert_fails(step("cut-new"), "run `custody cut stop` first").await;
+    let gatherer = founders.stop(&[ALICE, BOB]).await;
+    founders.operators[DAVE].hot.assert_fails(step("cut-new"), "would be too low").await;
+
+    let hot = &founders.operators[gatherer].hot;
+    let stop = fs::read_to_string(hot.file("dave.stop")).unwrap();
+    for (mangled, why) in [
+        (stop.replace("position = ", "position = 1"), "dave.stop was altered"),
+        (stop[..stop.len() - 20].into(), "dave.stop is not a member's stop"),
+    ] {
+        fs::write(hot.file("dave.stop"), mangled).unwrap();
+        hot.assert_fails(step("cut-new"), why).await;
+    }
+    fs::write(hot.file("dave.stop"), format!("\u{feff}{}", stop.replace('\n', "\r\n"))).unwrap();
+    hot.assert_fails("custody cut new *.stop --remove-replica $LOST", "4 to 31 replicas").await;
+    hot.step("cut-new").await;
+    let rival = hot.run(&format!("{} --leaders bob --out rival.cut", step("cut-new").trim())).await;
+    hot.assert_fails("head -c -1 draft.cut >torn.cut; custody cut check torn.cut", "not a whole cut file")
+        .await;
+    hot.assert_fails("custody cut install draft.cut", "is a draft").await;
+
+    for voter in [BOB, CAROL] {
+        founders.approve_cut(gatherer, voter).await;
+    }
+    let (hot, cold) = (&founders.operators[gatherer].hot, &founders.operators[CAROL].cold);
+    hot.assert_fails(step("cut-finish"), "approvals of 3 custodians, and has 2").await;
+    hot.carry("rival.cut", cold);
+    cold.assert_fails(
+        "custody cut approve rival.cut --id $CUT --out rival.yes",
+        "not the cut that you checked",
+    )
+    .await;
+    let approve_rival =
+        format!("custody cut approve rival.cut --id {} --out rival.yes", labelled(&rival, "Cut id"));
+    let refusal = cold.attempt(&approve_rival).await;
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("you have approved another cut 1"));
+    assert!(!cold.file("rival.yes").exists());
+    cold.run(&format!("{approve_rival} --instead-of $CUT")).await;
+    cold.carry("rival.yes", hot);
+    hot.assert_fails("custody cut finish draft.cut *.approval rival.yes", "rival.yes approves another cut")
+        .await;
+
+    founders.approve_cut(gatherer, DAVE).await;
+    founders.finish_and_install(gatherer).await;
+    founders.operators[DAVE].hot.start("signer");
+    assert_refuses_a_forgery(&founders.operators[gatherer].hot).await;
+    founders.assert_all_is_well_after(1).await;
+}
+
+/// The true cut's signatures on the rival's contents.
+async fn assert_refuses_a_forgery(machine: &Machine) {
+    let mut forged = follower::cut::read(&machine.file("final.cut")).unwrap();
+    forged.cut = follower::cut::read(&machine.file("rival.cut")).unwrap().cut;
+    follower::cut::reseal(&machine.file("rival.cut"), &forged, &machine.file("forged.cut")).unwrap();
+    machine.assert_fails("custody cut install forged.cut", "not a sitting custodian's for this cut").await;
+}
+
+#[tokio::test]
+async fn a_split_is_named_and_ends_once_a_member_joins_the_other_branch() {
+    let mut founders = Founders::found().await;
+    founders.assert_pays().await;
+    founders.lose_two_replicas().await;
+    let gatherer = founders.stop(&[ALICE, BOB]).await;
+    for index in [CAROL, DAVE] {
+        stop_on_another_branch(&founders.operators[index], &founders.operators[gatherer].hot);
+    }
+    let split = "split: carol, dave stopped on another branch. If no branch has enough, 1 of them must";
+    founders.operators[gatherer].hot.assert_fails(step("cut-new"), split).await;
+
+    founders.operators[CAROL]
+        .hot
+        .set("OTHER", "alice")
+        .run(&format!("{} --yes", step("cut-join").trim()))
+        .await;
+    founders.hand_out("carol.stop", CAROL);
+    let draft = founders.operators[gatherer].hot.step("cut-new").await;
+    assert!(draft.contains("dave.stop: its anchor, block 5, lies on another branch"), "{draft}");
+    for voter in [ALICE, BOB, CAROL] {
+        founders.approve_cut(gatherer, voter).await;
+    }
+    founders.finish_and_install(gatherer).await;
+    founders.assert_all_is_well_after(1).await;
+}
+
+/// Writes the stop that this operator's signer would give, had the replicas shown it another block 5.
+fn stop_on_another_branch(Operator { name, hot, .. }: &Operator, to: &Machine) {
+    fs::write(hot.file("passphrase"), format!("what {name} has sealed")).unwrap();
+    let keys = SignerKeys::unlock(hot.file("signer.key"), Some(&hot.file("passphrase"))).unwrap();
+    let federation = operator::files::read_genesis(&hot.file("genesis.toml")).unwrap().id;
+    let stop = Stop::sign(&federation, Term(0), Position(5), Digest([1; 32]), &keys.identity);
+    let text = format!("federation = \"{federation}\"\n[stop]\n{}", toml::to_string(&stop).unwrap());
+    fs::write(to.file(&format!("{name}.stop")), text).unwrap();
+}
