@@ -4,6 +4,7 @@ use std::fs;
 
 use federation::{Digest, Position, Term, cut::Stop};
 use keys::{KeyFile, SignerKeys};
+use operator::files::{self, Readers};
 
 use crate::documents::step;
 use crate::founders::{Founders, Operator};
@@ -176,9 +177,10 @@ async fn a_split_is_named_and_ends_once_a_member_joins_the_other_branch() {
 
 /// Writes the stop that this operator's signer would give, had the replicas shown it another block 5.
 fn stop_on_another_branch(Operator { name, hot, .. }: &Operator, to: &Machine) {
-    fs::write(hot.file("passphrase"), format!("what {name} has sealed")).unwrap();
+    files::create(&hot.file("passphrase"), format!("what {name} has sealed").as_bytes(), Readers::Owner)
+        .unwrap();
     let keys = SignerKeys::unlock(hot.file("signer.key"), Some(&hot.file("passphrase"))).unwrap();
-    let federation = operator::files::read_genesis(&hot.file("genesis.toml")).unwrap().id;
+    let federation = files::read_genesis(&hot.file("genesis.toml")).unwrap().id;
     let stop = Stop::sign(&federation, Term(0), Position(5), Digest([1; 32]), &keys.identity);
     let text = format!("federation = \"{federation}\"\n[stop]\n{}", toml::to_string(&stop).unwrap());
     fs::write(to.file(&format!("{name}.stop")), text).unwrap();

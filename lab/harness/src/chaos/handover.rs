@@ -139,7 +139,8 @@ impl World {
         let state = self.recorder.state();
         let (hit, Fault { kind, nodes, duration_ms, .. }) = (Phase::of(&state, old), fault);
         let whom = if nodes.len() > 8 { format!("{} nodes", nodes.len()) } else { nodes.join(" ") };
-        (self.say)(format!("{hit:?}: {kind:?} of {whom} for {duration_ms} ms"));
+        let span = if *duration_ms == 0 { "good".into() } else { format!("{duration_ms} ms") };
+        (self.say)(format!("{hit:?}: {kind:?} of {whom} for {span}"));
         let (position, unix_ms) = (state.position(), service::now_ms());
         lock(&self.blows).push(Blow { fault: fault.clone(), hit, old_epoch: old, position, unix_ms });
     }

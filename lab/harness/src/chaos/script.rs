@@ -182,7 +182,7 @@ pub struct Fault {
     pub aimed_at: Phase,
     /// Or this much later, in the phases that last.
     pub delay_ms: u64,
-    /// How long it lasts.
+    /// How long it lasts, or 0 if it is for good.
     pub duration_ms: u64,
     /// A clock's error or a lag, in milliseconds, a reorganisation's depth, or the seed of an outsider's choices.
     pub size: i64,

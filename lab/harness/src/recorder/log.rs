@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    pin::pin,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -14,7 +13,7 @@ use federation::{Body, Digest, Entry, Position, State, Statement, Timestamp};
 use follower::{Federation, Reader};
 use rayon::prelude::*;
 use serde::Serialize;
-use tokio::{runtime::Handle, sync::watch};
+use tokio::{runtime::Handle, sync::watch, task::JoinSet};
 
 use crate::{history::LogBlock, lock};
 
@@ -107,7 +106,9 @@ async fn read_until_a_cut(
     let (mut reader, next_cut) = (Reader::new(&federation), federation.cut_path(federation.term() + 1));
     let clock_offset_us = lock(kept).clock_offset_us;
     *lock(kept) = Kept { clock_offset_us, ..Kept::default() };
-    let mut cut = pin!(async {
+    // A timer on this thread would panic when the runtime ends.
+    let mut cut = JoinSet::new();
+    cut.spawn(async move {
         while !next_cut.exists() {
             tokio::time::sleep(Duration::from_millis(200)).await;
         }
@@ -115,7 +116,7 @@ async fn read_until_a_cut(
     loop {
         let block = tokio::select! {
             block = reader.next() => block?,
-            () = &mut cut => return Ok(()),
+            Some(come) = cut.join_next() => return Ok(come?),
         };
         apply(&federation, &mut state, &block, kept)?;
         reader.turn_to(state.volume());
