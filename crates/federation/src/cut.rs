@@ -8,7 +8,7 @@
 //! Any quorum that has confirmed a block or signed for it shares a sound member with the quorum that stops. That member's
 //! anchor is at or beyond the block, and the cut keeps every anchor. So it loses nothing that counted.
 //!
-//! The cut block holds only the [`Cut`], and the signatures stand in for its certificate. So all who gather
+//! The cut block's hash is the [cut's id](Cut::id), and the signatures stand in for its certificate. So all who gather
 //! signatures for one cut make the same block.
 
 use std::{collections::BTreeSet, sync::Arc};
@@ -23,9 +23,6 @@ use crate::{
     genesis::Replica,
     volume::{self, BadAmendment},
 };
-
-/// The first byte of a cut block's entry. No ordinary entry has it, so a copy in an ordinary block is junk.
-const ENTRY_KIND: u8 = 0xff;
 
 /// Where the log is cut, and how it goes on. Its encoding never changes, since one release writes what the next reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,16 +134,6 @@ impl Cut {
         Approval { custodian: custodian.public().into(), signature: custodian.sign(&self.id(federation).0) }
     }
 
-    /// The one entry of the cut block.
-    pub fn to_entry(&self) -> Vec<u8> {
-        crate::encode(&(ENTRY_KIND, self))
-    }
-
-    /// The cut whose entry is exactly these bytes.
-    pub fn from_entry(bytes: &[u8]) -> Option<Self> {
-        decode(bytes.strip_prefix(&[ENTRY_KIND])?)
-    }
-
     fn amendment(&self) -> Amendment {
         let Self { volume, rules, replicas, .. } = self.clone();
         Amendment { volume, rules, replicas, params: [].into(), committee: None, signatures: Vec::new() }
@@ -201,7 +188,7 @@ impl SignedCut {
     }
 }
 
-/// A number can be padded, and one cut must not have two blocks.
+/// A number can be padded, and one cut should not have two encodings.
 fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(bytes).ok().filter(|value| crate::encode(value) == bytes)
 }
@@ -244,7 +231,8 @@ impl State {
     /// Says why no signatures could make this cut the next block.
     pub fn check_unsigned_cut(&self, cut: &Cut) -> Result<(), BadCut> {
         self.active().ok_or(BadCut::Unfounded)?;
-        if (cut.term, cut.position, cut.time) != (self.term(), self.position, self.now)
+        if (cut.term, cut.volume, cut.position, cut.time)
+            != (self.term(), self.volume().number, self.position, self.now)
             || self.remembers(cut.position, &cut.hash) != Some(true)
         {
             return Err(BadCut::Elsewhere);

@@ -141,6 +141,7 @@ fn a_stop_of_an_earlier_term_does_not_count() {
 fn a_cut_is_held_to_what_an_amendment_may_change() {
     let world = World::small();
     let judge = |cut| world.state.check_unsigned_cut(&cut).unwrap_err();
+    assert_eq!(judge(Cut { volume: 1, ..world.draft() }), BadCut::Elsewhere);
     let skipping = judge(Cut { rules: Rules(9), ..world.draft() });
     assert!(matches!(skipping, BadCut::Amendment(BadAmendment::SkippedRules(_))));
     let empty = judge(Cut { replicas: Vec::new(), ..world.draft() });
