@@ -128,7 +128,13 @@ impl Site {
         let file = self.path("config.toml");
         // A starting replica flushes its whole file system. What other programs have written must not count against it.
         rustix::fs::syncfs(fs::File::open(&config.key_file).unwrap()).unwrap();
-        tokio::spawn(async move { replica::run(config, &file, std::future::pending()).await }).abort_handle()
+        let data_dir = self.path(name);
+        let run = async move {
+            eventually(|| !service::DataDir::is_locked(&data_dir)).await;
+            let outcome = replica::run(config, &file, std::future::pending()).await;
+            eprintln!("the replica in {} has ended: {outcome:?}", data_dir.display());
+        };
+        tokio::spawn(run).abort_handle()
     }
 
     fn replica_config(&self, name: &str, ports: &service::Ports) -> replica::Config {
