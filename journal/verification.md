@@ -673,7 +673,7 @@ In one trial a lone replica that was wiped in its second volume got both volumes
 - A batch of a signer's records that has rotted is not fetched again. To find one means reading two volumes at every start, beside the syncs that every payout waits for. It counts as that member's lost disk for those blocks.
 - An export holds certified blocks, as evidence must. The audit says how far they are confirmed, in `confirmed_to`, but passes or fails on all of them.
 - Before the first key, an amendment can replace the founders, and nobody waits for their relief. Requests are deferred until there is a key.
-- A gateway that is killed between indexing a volume's last blocks and handing over to the next release can repeat a decision from them, unconfirmed, while it replays. To be wrong, that takes a fork at the amendment.
+- A gateway that is killed between indexing a volume's last blocks and handing over to the next release can repeat a decision from them, unconfirmed, while it replays. To be wrong, that takes a fork at the amendment. This has since been fixed: [bug 145](bugs/145-an-unconfirmed-decision-was-repeated.md).
 - Once a volume has forked, anyone with the losing branch can give it to an emptied replica.
 - A lying relay can delay answers and waste a signer's uplink. SECURITY.md now says so.
 | `d2e9ca0b` | The check of the promises, from here on with debug builds on 8 of 32 vCPUs, at a load of 40 to 1,250. `calm`, seed 3101, on a disk whose syncs took seconds | Held. The tester had meant to stop it as starved, but a background run ignored SIGTERM, which is mended. The log once stood for 28 s. The gateways' logs showed [bug 123](bugs/123-a-healthy-index-called-damaged.md) |

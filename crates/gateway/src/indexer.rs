@@ -48,15 +48,10 @@ impl Indexer {
         tokio::task::spawn_blocking(|| Handle::current().block_on(work))
     }
 
-    fn take(
-        &mut self,
-        Update { state, hash, events, caught_up, confirmed, .. }: &Update,
-    ) -> Result<(), Error> {
+    fn take(&mut self, update: &Update) -> Result<(), Error> {
+        let Update { state, events, caught_up, confirmed, .. } = update;
         let (position, time) = (state.position(), state.now());
-        if let Some(sheet) = state.closed_sheet() {
-            self.index.add_sheet(sheet)?;
-        }
-        self.index.add(position, time, *hash, events)?;
+        self.index.take(update)?;
         let is_level = position == self.index.position();
         // On a log that stands still, it is chance whether the present is proven before the last block gets here.
         let started = self.gateway.view().started

@@ -31,6 +31,8 @@ mod problem;
 mod replicas;
 mod shared;
 mod submit;
+#[cfg(test)]
+mod testing;
 mod view;
 mod waiters;
 mod waits;

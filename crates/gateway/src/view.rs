@@ -20,11 +20,11 @@ pub(crate) struct View {
 }
 
 impl View {
-    /// False only just after a change of the rules. The release before indexes its last blocks unconfirmed, and any block
-    /// that follows them confirms them.
+    /// Whether all of the index is confirmed. That is false only around a change of the rules: a release indexes its last
+    /// blocks unconfirmed, and may be started again before it hands over. The release of rules 2 did not mark them.
     pub fn is_confirmed(&self) -> bool {
         let first = self.state.volumes().find(|volume| volume.rules == RULES);
-        first.is_some_and(|volume| self.index.position() > volume.base)
+        first.is_some_and(|volume| self.index.position() > volume.base.max(self.index.last_unconfirmed()))
     }
 
     /// Does work that may wait for the disk, or take long, away from the threads that pass requests on.

@@ -129,12 +129,17 @@ impl Snapshot {
         self.head.swept.get(&epoch).copied().unwrap_or_default()
     }
 
-    /// The decision in the event with this number.
     /// Every block up to this one is indexed.
     pub fn position(&self) -> Position {
         self.head.position
     }
 
+    /// The last block that was indexed before it was confirmed, or 0. Any block that follows it confirms it.
+    pub fn last_unconfirmed(&self) -> Position {
+        self.get(&Table::Unconfirmed.key(&[])).as_deref().map(decode).unwrap_or_default()
+    }
+
+    /// The decision in the event with this number.
     fn decided_by(&self, number: &[u8]) -> Decision {
         match decode(&self.follow(&Table::Events.numbered(decode(number)))) {
             Stored::Decided(decision) => decision,

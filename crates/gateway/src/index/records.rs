@@ -62,6 +62,8 @@ pub(super) enum Table {
     Resettled,
     /// The sequence of a withdrawal that is paid in parts ‖ a part's index → [`PartRecord`]. These are in no [`Self::Payouts`]
     Parts,
+    /// The position of the last block that was indexed before it was confirmed.
+    Unconfirmed,
 }
 
 impl Table {

@@ -12,7 +12,7 @@ use super::{
 
 impl Index {
     /// Keeps a sheet. Call it before its block is added, so that no crash leaves the block without it.
-    pub fn add_sheet(&self, Sheet { header, outline, pages }: &Sheet) -> Result<(), Error> {
+    pub(super) fn add_sheet(&self, Sheet { header, outline, pages }: &Sheet) -> Result<(), Error> {
         let (mut batch, number) = (self.database.batch(), header.number);
         let mut put = |table: Table, key, record| batch.insert(&self.keyspace, table.numbered(key), record);
         put(Table::SheetHeaders, number, encode(header));
