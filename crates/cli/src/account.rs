@@ -8,15 +8,15 @@ use bitcoin::{Address, address::NetworkUnchecked};
 use clap::builder::RangedU64ValueParser;
 use federation::settlement::Memo;
 use federation::{Amount, Key};
-use gateway::api::{AccountName, Recipient, SignedRequest, WithdrawalStatus};
+use gateway::api::{AccountName, Date, Recipient, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
 use operator::depositor::{self, Order};
 use operator::instructions::Instructions;
-use operator::{proven, trust::Trust};
+use operator::{books, proven, trust::Trust};
 
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile, payee};
-use crate::print::Format;
+use crate::print::{Format, to_stdout};
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -25,6 +25,7 @@ Examples:
   custody account new --out account.key
   custody account deposit ACCOUNT --genesis genesis.toml
   custody account balance ACCOUNT
+  custody account statement ACCOUNT --from 2027-01-01 --to 2027-01-31 --csv
   custody account quote --to bcrt1... --amount 150000
   custody account withdraw --to bcrt1... --amount 150000 --request rent.request --genesis genesis.toml
   custody account transfer --to ll1... --amount 20000 --request gift.request --genesis genesis.toml
@@ -69,6 +70,19 @@ enum Command {
     },
     /// Print an account's balance, in satoshis, and say so if some of it is not available yet.
     Balance { account: AccountName },
+    /// Print every change of an account's balance, oldest first.
+    Statement {
+        account: AccountName,
+        /// The first day, as 2027-01-31, or time, as 2027-01-31T09:30:00Z. Both are in UTC.
+        #[arg(long, value_name = "DATE")]
+        from: Option<Date>,
+        /// The last, which is included.
+        #[arg(long, value_name = "DATE")]
+        to: Option<Date>,
+        /// Print CSV, with amounts in satoshis.
+        #[arg(long, conflicts_with = "json")]
+        csv: bool,
+    },
     /// Print what a withdrawal would cost now.
     Quote(Payment),
     /// Withdraw. Running the same command again never pays twice.
@@ -181,6 +195,13 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                     );
                 }
                 format.print_as(&answer, answer.balance.to_sat())
+            }
+            Command::Statement { account, from, to, csv } => {
+                let statement = books::statement(&gateway, &account.0, from, to).await?;
+                match csv {
+                    true => to_stdout(&books::lines(&statement).to_csv()?),
+                    false => format.print_as(&statement, books::show(&statement)),
+                }
             }
             Command::Quote(Payment { to, amount }) => {
                 let (amount, ours) = (Amount::from_sat(amount), trust.as_ref().map(|it| it.genesis.id));

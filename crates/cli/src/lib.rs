@@ -22,6 +22,7 @@ pub mod print;
 mod rehearse;
 mod release;
 pub mod runtime;
+mod search;
 mod sponsor;
 mod status;
 mod watch;
@@ -71,8 +72,10 @@ pub enum Command {
     Status(status::Args),
     /// Watch a rotation, live.
     Watch(watch::Args),
-    /// List held deposits, withdrawals, transactions or motions.
+    /// List held deposits, withdrawals, transactions, motions or the vault's descriptors.
     List(list::Args),
+    /// Find a transaction, an account, a request, or the payments to an address.
+    Search(search::Args),
     /// May this operator switch off its signer and its replica? Exits with 0 for yes.
     MayLeave(may_leave::Args),
     /// For depositors: deposit, see a balance and withdraw.
@@ -107,6 +110,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Watch(args) => watch::run(args),
             Self::List(args) => list::run(args),
+            Self::Search(args) => search::run(args),
             Self::MayLeave(args) => may_leave::run(args),
             Self::Account(args) => account::run(args),
             Self::Log(command) => log::run(command),

@@ -6,18 +6,18 @@ use gateway::api::{AccountName, DepositQuery, DepositStatus};
 use operator::lists::{self, Table};
 
 use crate::options::Gateways;
-use crate::print::Format;
+use crate::print::ListFormat;
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  custody list held\n  custody list withdrawals --limit 100 --json")]
+#[command(after_help = "Examples:\n  custody list held\n  custody list withdrawals --limit 100 --csv")]
 pub struct Args {
     #[command(subcommand)]
     list: List,
     #[command(flatten)]
     gateways: Gateways,
     #[command(flatten)]
-    format: Format,
+    format: ListFormat,
 }
 
 #[derive(clap::Subcommand)]
@@ -37,6 +37,8 @@ enum List {
     Transactions,
     /// Motions that are collecting approvals.
     Motions,
+    /// Output descriptors, with which a watch-only wallet sees every coin that the vault has now.
+    Descriptors,
 }
 
 pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
@@ -59,6 +61,7 @@ pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
             }
             List::Transactions => format.print(&Table::from(gateway.transactions().await?)),
             List::Motions => format.print(&Table::from(gateway.motions().await?)),
+            List::Descriptors => format.print(&Table::from(gateway.descriptors().await?)),
         }
     })
 }

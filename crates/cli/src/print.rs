@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
+use operator::lists::{Row, Table};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -24,6 +25,22 @@ impl Format {
     pub fn print_as(self, value: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
         let text = if self.json { serde_json::to_string_pretty(value)? } else { aligned(text) };
         to_stdout(&format!("{text}\n"))
+    }
+}
+
+/// The same for a list, which may also go to a spreadsheet.
+#[derive(Clone, Copy, clap::Args)]
+pub(crate) struct ListFormat {
+    #[command(flatten)]
+    format: Format,
+    /// Print CSV, with amounts in satoshis. It fails if the list may be old or incomplete.
+    #[arg(long, global = true, conflicts_with = "json")]
+    csv: bool,
+}
+
+impl ListFormat {
+    pub fn print<T: Row + Serialize>(self, table: &Table<T>) -> anyhow::Result<()> {
+        if self.csv { to_stdout(&table.to_csv()?) } else { self.format.print(table) }
     }
 }
 

@@ -4,11 +4,11 @@
 //! The follower gives only confirmed blocks, so a losing branch never gets here. The exception is the last blocks before
 //! a change of the rules, which only the next release can see confirmed. They are indexed for it, and not shown.
 
-use std::{pin::pin, sync::Arc};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use federation::Event;
 use follower::{Follower, Update};
-use tokio::{runtime::Handle, task::JoinHandle};
+use tokio::{runtime::Handle, task::JoinHandle, time::interval};
 
 use crate::{
     Error,
@@ -17,6 +17,9 @@ use crate::{
     view::View,
     waiters::News,
 };
+
+/// The pause between two runs of old events, which leaves the thread and the disk to new blocks.
+const FILE_OLD_EVENTS_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Indexer {
     pub gateway: Arc<Gateway>,
@@ -32,6 +35,7 @@ impl Indexer {
     ) -> JoinHandle<Result<(), Error>> {
         let work = async move {
             let mut shutdown = pin!(shutdown);
+            let (mut filing, mut has_unfiled) = (interval(FILE_OLD_EVENTS_EVERY), true);
             loop {
                 tokio::select! {
                     update = follower.next() => {
@@ -40,6 +44,11 @@ impl Indexer {
                             self.index.discard()?;
                         }
                         self.take(&update?)?;
+                    }
+                    _ = filing.tick(), if has_unfiled => {
+                        let state = follower.state();
+                        has_unfiled = state.position() != self.index.position() || self.index.file_older(&state)?;
+                        filing.reset();
                     }
                     () = &mut shutdown => return Ok(()),
                 }

@@ -61,6 +61,8 @@ pub(crate) enum Fault {
         "this gateway has lost its record of the request, which may have been accepted; ask another gateway"
     )]
     Unrecorded,
+    #[error("this gateway's lines of the account do not add up; ask another gateway")]
+    Unbalanced,
     #[error(
         "this gateway's history begins after position {0}; ask an older gateway, or the archive with `custody log find`"
     )]
@@ -84,7 +86,7 @@ impl Fault {
             Self::Deferred(reason) => (503, name_of(reason)),
             Self::CatchingUp | Self::Unconfirmed => (503, "catching_up".into()),
             Self::Busy | Self::SlowBody => (503, "busy".into()),
-            Self::Undecided | Self::Unrecorded => (503, "undecided".into()),
+            Self::Undecided | Self::Unrecorded | Self::Unbalanced => (503, "undecided".into()),
             Self::Archived(_) => (503, "archived".into()),
         };
         let title = status_code(status).canonical_reason().unwrap_or_default().into();

@@ -7,6 +7,7 @@
 //!
 //! Each answer serialises for programs, and displays for people with a tab between columns.
 
+pub mod books;
 mod canvass;
 pub mod card;
 pub mod checks;
@@ -30,6 +31,7 @@ pub mod rehearsal;
 pub mod renewal;
 pub mod reserves;
 pub mod scratch;
+pub mod spreadsheet;
 pub mod status;
 pub mod trust;
 mod words;

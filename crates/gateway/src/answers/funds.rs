@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{Address, Amount, Txid};
-use federation::{FeeRate, Purpose, Sequence, State, vault::Flight, withdrawals::Refusal};
+use federation::{FeeRate, Key, Purpose, Sequence, State, vault::Flight, withdrawals::Refusal};
 
 use crate::{
     api::*,
@@ -24,6 +24,16 @@ fn orphaned(state: &State, txid: &Txid) -> Orphaned {
     match state.vault().is_orphan(txid) {
         false if state.is_halted() => Orphaned::UNKNOWN,
         is_orphan => Orphaned::Known(is_orphan),
+    }
+}
+
+pub(crate) fn account(state: &State, account: Key) -> Account {
+    Account {
+        position: state.position(),
+        account,
+        balance: state.accounts().balance(&account).unwrap_or_default(),
+        available: state.available(&account),
+        outflow_room: state.outflow_room(&account),
     }
 }
 

@@ -3,6 +3,7 @@
 //! Amounts are satoshis, and times are Unix milliseconds on the log's clock.
 
 mod account;
+mod books;
 mod funds;
 mod health;
 mod orphaned;
@@ -12,6 +13,7 @@ mod transfers;
 mod withdrawals;
 
 pub use account::*;
+pub use books::*;
 pub use federation::epochs::EpochState;
 use federation::{Position, Timestamp};
 pub use follower::EpochView;

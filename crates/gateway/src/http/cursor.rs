@@ -45,6 +45,15 @@ impl Cursor {
         Self::new(view, beyond(start)..beyond(view.state.position()), start > Position(0), after, backwards)
     }
 
+    /// In a statement or a search, for which old events may not be filed yet.
+    pub fn in_books(view: &View, after: Option<&str>) -> Result<Self, Problem> {
+        let (cursor, filed) = (Self::by_event(view, after, false)?, view.index.filed_after());
+        if after.is_some() && filed > Position(0) && cursor.after < Some(Place::end_of(filed).number()) {
+            return Err(Fault::Archived(filed).at(view.state.position()));
+        }
+        Ok(Self { after: cursor.after.max(Some(Place::end_of(filed).number())), ..cursor })
+    }
+
     fn new(
         view: &View,
         known: Range<u64>,

@@ -64,6 +64,17 @@ impl Snapshot {
             .map(|(key, number)| (number_in(&key), self.decided_by(&number)))
     }
 
+    /// Those with these sequence numbers, each with its event's number.
+    pub fn accepted_in(
+        &self,
+        Range { start: first, end }: Range<Sequence>,
+    ) -> impl Iterator<Item = (u64, Decision)> {
+        let before = first.0.checked_sub(1).map(|sequence| Table::Sequences.numbered(sequence));
+        self.scan(Table::Sequences.key(&[]), before, false)
+            .take_while(move |(key, _)| number_in(key) < end.0)
+            .map(|(_, number)| (decode(&number), self.decided_by(&number)))
+    }
+
     /// Accepted transfers in sequence order, beyond `after`: all, or those from or to one account.
     pub fn transfers(&self, account: Option<Key>, after: Option<Sequence>) -> impl Iterator<Item = Decision> {
         let numbers = self.scan(transfer_key(account, None), Some(transfer_key(account, after)), false);
@@ -151,7 +162,7 @@ impl Snapshot {
         self.store.get(&self.keyspace, key).unwrap_or_else(|error| unreadable(&self.home, error))
     }
 
-    fn follow(&self, key: &[u8]) -> Slice {
+    pub(super) fn follow(&self, key: &[u8]) -> Slice {
         self.get(key).expect("a record is written together with what points to it")
     }
 

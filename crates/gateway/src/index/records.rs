@@ -64,6 +64,12 @@ pub(super) enum Table {
     Parts,
     /// The position of the last block that was indexed before it was confirmed.
     Unconfirmed,
+    /// The number of the event after which the next two tables have all.
+    Unfiled,
+    /// account ‖ the number of an event that changed its balance → the balance before
+    Lines,
+    /// The length of a request's id, a script or our own txid ‖ that ‖ the number of an event that has it → nothing
+    Mentions,
 }
 
 impl Table {

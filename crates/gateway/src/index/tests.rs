@@ -1,6 +1,10 @@
 //! The index on its own: what a power cut leaves of it, and how a withdrawal finds its payout.
 
-use std::{fs, path::Path, sync::Arc};
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
 
 use bitcoin::{ScriptBuf, Txid, hashes::Hash};
 use federation::{transaction::Payment, *};
@@ -10,6 +14,8 @@ use crate::api::WithdrawalStatus;
 
 const BLOCKS: u64 = 40;
 const PER_BLOCK: u64 = 3;
+
+static STATE: LazyLock<Arc<State>> = LazyLock::new(|| crate::testing::state(0, &[]));
 
 fn request(sequence: u64) -> Request {
     let (account, id) = (Key([0xff; 32]), RequestId::new(Timestamp(sequence), [0xff; 10]));
@@ -32,7 +38,7 @@ fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
         payments: sequences.map(payment).collect(),
         part: None,
         has_hook: true,
-        term: federation::Term(0),
+        term: Term(0),
         destination: Epoch(0),
         destination_key: Key::default(),
         change: Vec::new(),
@@ -44,7 +50,7 @@ fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
 }
 
 fn add(index: &mut Index, position: u64, events: &[Event]) {
-    index.add(Position(position), Timestamp(position), [position as u8; 32], events).unwrap();
+    index.add(Position(position), Timestamp(position), [position as u8; 32], events, &STATE).unwrap();
 }
 
 /// Each block accepts a few requests, and plans their payout.
@@ -305,7 +311,7 @@ fn rot_that_a_compaction_finds_is_mended_by_the_next_start() {
     let mut index = Index::open(folder.path()).unwrap();
     let has_failed = (1..=12_000).any(|block| {
         let position = index.position() + 1;
-        let failed = index.add(position, Timestamp(position.0), [0; 32], &[]).is_err();
+        let failed = index.add(position, Timestamp(position.0), [0; 32], &[], &STATE).is_err();
         // Four new tables start a compaction, which fails in the background, and so fails a later write.
         if block <= 8 {
             let _ = index.keyspace.rotate_memtable_and_wait();
@@ -418,7 +424,10 @@ fn another_log_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let mut index = Index::open(folder.path()).unwrap();
     replay(&mut index);
-    assert!(matches!(index.add(Position(BLOCKS), Timestamp(0), [0xee; 32], &[]), Err(Error::Fork(_))));
+    assert!(matches!(
+        index.add(Position(BLOCKS), Timestamp(0), [0xee; 32], &[], &STATE),
+        Err(Error::Fork(_))
+    ));
 }
 
 #[test]
@@ -436,4 +445,15 @@ fn a_payout_never_goes_back_and_a_snapshot_never_moves() {
     let settled = Some(WithdrawalStatus::Settled);
     assert_eq!(now, [None, settled, settled, settled, None]);
     assert_eq!(status(planned.payout(Sequence(2))), Some(WithdrawalStatus::Accepted));
+}
+
+impl Index {
+    /// Leaves what the release of rules 2 would have written.
+    pub(crate) fn unfile(&self) {
+        for table in [Table::Unfiled, Table::Lines, Table::Mentions] {
+            for record in self.keyspace.prefix(table.key(&[])) {
+                self.keyspace.remove(record.key().unwrap()).unwrap();
+            }
+        }
+    }
 }

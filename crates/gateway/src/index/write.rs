@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use federation::{
-    Amount, Event, Height, Key, Planned, Purpose, Timestamp,
+    Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
     deposits::{Deposit, HoldReason},
 };
 use fjall::{Database, Keyspace, Result};
@@ -29,7 +29,17 @@ impl<'a> Batch<'a> {
         Self { keyspace, head, time, changes: BTreeMap::new() }
     }
 
-    pub fn add(&mut self, index: u32, event: &Event) -> Result<()> {
+    /// Adds a block's events. `state` is the one after them.
+    pub fn add_all(&mut self, events: &[Event], state: &State, last_unfiled: Place) -> Result<()> {
+        let added =
+            (0..).zip(events).map(|(index, event)| self.add(index, event)).collect::<Result<Vec<_>>>()?;
+        if self.get::<u64>(&Table::Unfiled.key(&[]))?.is_none() {
+            self.put(Table::Unfiled.key(&[]), &last_unfiled.number());
+        }
+        self.file(added.into_iter().rev(), state, |account| Ok(state.accounts().balance(account)))
+    }
+
+    fn add(&mut self, index: u32, event: &Event) -> Result<(u64, Stored)> {
         let number = Place { position: self.head.position, index }.number();
         let stored = match Decision::of(event, self.head.position, self.time) {
             Some(decision) => self.decide(decision, number),
@@ -53,7 +63,7 @@ impl<'a> Batch<'a> {
             Event::DepositReleased { deposit, account } => self.release(number, deposit, *account)?,
             _ => {}
         }
-        Ok(())
+        Ok((number, stored))
     }
 
     /// The state machine decides an id once: it remembers the id until it has expired. So this overwrites nothing.
@@ -170,14 +180,14 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
+    pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
         Ok(match self.changes.get(key) {
             Some(changed) => changed.as_deref().map(decode),
             None => self.keyspace.get(key)?.as_deref().map(decode),
         })
     }
 
-    fn put(&mut self, key: Vec<u8>, record: &impl Serialize) {
+    pub fn put(&mut self, key: Vec<u8>, record: &impl Serialize) {
         self.changes.insert(key, Some(encode(record)));
     }
 

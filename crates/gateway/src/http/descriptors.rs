@@ -1,0 +1,38 @@
+//! `/v1/descriptors`: what a watch-only wallet needs to see the vault.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use federation::{Key, State};
+use miniscript::descriptor::checksum::desc_checksum;
+use tokio::sync::Semaphore;
+
+use super::extract::Present;
+use crate::api::List;
+
+/// A large vault takes a core for about a second, and anyone may ask.
+static TURN: Semaphore = Semaphore::const_new(1);
+
+/// Output descriptors that cover every coin of the vault: `tr()` for each epoch, oldest first, and then `rawtr()` for
+/// each other address that holds a coin now.
+#[utoipa::path(get, path = "/v1/descriptors", responses((status = 200, body = List<String>)))]
+pub(super) async fn descriptors(Present(view): Present) -> Json<List<String>> {
+    let turn = TURN.acquire().await;
+    let list = view.read(move |view| {
+        let _turn = turn;
+        view.list(true, all(&view.state))
+    });
+    Json(list.await)
+}
+
+fn all(state: &State) -> Vec<String> {
+    let mut others: BTreeSet<Key> = state.settled_coins().map(|(key, _)| key).collect();
+    let mut descriptors = Vec::new();
+    for epoch in state.epochs() {
+        let key = state.ceremony(epoch.ceremony).and_then(|it| it.key()).expect("an epoch has a key");
+        descriptors.push(format!("tr({})", key.internal_key()));
+        others.remove(&epoch.group_key);
+    }
+    descriptors.extend(others.iter().map(|key| format!("rawtr({key})")));
+    descriptors.iter().map(|it| format!("{it}#{}", desc_checksum(it).expect("it is ASCII"))).collect()
+}

@@ -1,0 +1,101 @@
+//! `/v1/search`. Each result comes with the number of its event, so results are in the log's order, and have a cursor.
+
+use axum::Json;
+use bitcoin::Txid;
+use federation::{RequestId, Sequence};
+
+use super::{
+    cursor::Cursor,
+    extract::{Present, Query, page_size},
+    withdrawals::DEFAULT_PAGE,
+};
+use crate::{
+    answers::funds,
+    api::*,
+    index::{Decision, DepositList, Place, Subject},
+    problem::Fault,
+    view::View,
+};
+
+/// Finds a txid, an account, a request's id, or an address that has been paid. Results come oldest first.
+#[utoipa::path(get, path = "/v1/search", params(SearchQuery), responses((status = 200, body = Page<Found>)))]
+pub(super) async fn search(
+    Query(query): Query<SearchQuery>,
+    Present(view): Present,
+) -> Result<Json<Page<Found>>, Problem> {
+    view.read(move |view| page(view, &query)).await.map(Json)
+}
+
+fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
+    let (text, size, state) = (query.q.trim(), page_size(query.limit, DEFAULT_PAGE), &view.state);
+    let cursor = Cursor::in_books(view, query.after.as_deref())?;
+    let (after, mut found) = (cursor.after.unwrap_or(0), Vec::new());
+    if let Ok(AccountName(account)) = text.parse() {
+        // 64 hex digits can be either.
+        found.extend(text.parse().into_iter().flat_map(|txid| in_transaction(view, txid, after, size)));
+        if found.is_empty() && query.after.is_none() && state.accounts().balance(&account).is_some() {
+            found.push((
+                Place::end_of(state.position()).number(),
+                Found::Account(funds::account(state, account)),
+            ));
+        }
+    } else if let Ok(id) = text.parse::<RequestId>() {
+        found.extend(mentions(view, id.as_bytes(), after).take(size));
+    } else if let Some(script) = script_of(text, state.network()) {
+        found.extend(mentions(view, script.as_bytes(), after).take(size));
+    } else {
+        let detail = format!(
+            "`q` is no whole txid, account, request id or address of the {} network",
+            state.network()
+        );
+        return Err(Fault::Malformed(detail).at(state.position()));
+    }
+    Ok(Page {
+        caught_up: true,
+        history_after: view.index.filed_after(),
+        ..cursor.page(view, size, found.into_iter())?
+    })
+}
+
+fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, Found)> {
+    view.index.mentions(term, after).filter_map(|(number, subject)| {
+        let found = match subject {
+            Subject::Decided(decision) => decided(view, decision),
+            Subject::Transaction { .. } => {
+                let (_, json) = view.index.events(Place::of_number(number - 1)).next()?;
+                Found::Event(serde_json::from_str(&json).expect("the store holds only what we wrote"))
+            }
+            _ => Found::Deposit(funds::deposit(
+                view,
+                view.index.deposits(DepositList::All, number - 1).next()?.1,
+            )),
+        };
+        Some((number, found))
+    })
+}
+
+fn decided(view: &View, decision: Decision) -> Found {
+    let transfer = funds::transfer(view, decision.clone()).map(Found::Transfer);
+    transfer.unwrap_or_else(|| Found::Withdrawal(funds::withdrawal(view, decision)))
+}
+
+/// At least the first `size` results for a txid: its deposits, and if it is ours, its events and the withdrawals that it pays.
+fn in_transaction(view: &View, txid: Txid, after: u64, size: usize) -> Vec<(u64, Found)> {
+    let mut found: Vec<_> = mentions(view, txid.as_ref(), 0).collect();
+    if let Some((_, Found::Event(event))) = found.first()
+        && let Some(payments) = event.fields["transaction"]["payments"].as_array()
+        && let Some(first) = payments.first().and_then(|payment| payment["sequence"].as_u64())
+    {
+        let paid = view.index.accepted_in(Sequence(first)..Sequence(first + payments.len() as u64));
+        let wanted = paid.filter(|(number, _)| *number > after).take(size);
+        found.extend(wanted.map(|(number, decision)| (number, decided(view, decision))));
+    }
+    let deposits =
+        view.index.deposits(DepositList::In(txid), after).filter(|(_, it)| it.is_listed(None, None));
+    found.extend(
+        deposits.take(size).map(|(number, record)| (number, Found::Deposit(funds::deposit(view, record)))),
+    );
+    found.retain(|(number, _)| *number > after);
+    found.sort_by_key(|(number, _)| *number);
+    found
+}
