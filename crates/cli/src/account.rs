@@ -7,12 +7,12 @@ use anyhow::{Result, ensure};
 use bitcoin::{Address, address::NetworkUnchecked};
 use clap::builder::RangedU64ValueParser;
 use federation::settlement::Memo;
-use federation::{Amount, Key};
-use gateway::api::{AccountName, Date, Recipient, SignedRequest, WithdrawalStatus};
+use federation::{AddressNumber, Amount, Key};
+use gateway::api::{AccountName, Date, Recipient, RequestKind, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
 use operator::depositor::{self, Order};
 use operator::instructions::Instructions;
-use operator::{books, proven, trust::Trust};
+use operator::{books, ownership, proven, trust::Trust};
 
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile, payee};
@@ -23,7 +23,8 @@ use crate::runtime::block_on;
 #[command(after_help = "\
 Examples:
   custody account new --out account.key
-  custody account deposit ACCOUNT --genesis genesis.toml
+  custody account open --for ACCOUNT --request open.request --genesis genesis.toml
+  custody account deposit ACCOUNT --number 7 --genesis genesis.toml
   custody account balance ACCOUNT
   custody account statement ACCOUNT --from 2027-01-01 --to 2027-01-31 --csv
   custody account quote --to bcrt1... --amount 150000
@@ -56,11 +57,22 @@ pub struct Args {
 enum Command {
     /// Make a key, and print its account. Nobody can recover the money if the key is lost.
     New(NewFile),
-    /// Print the address and the memo for a deposit.
+    /// Open a numbered deposit address, which any wallet can pay. Running the same command again opens no second one.
+    Open {
+        /// The account that will own it, as `ll1…`. The account of `--key` pays the price.
+        #[arg(long = "for", value_name = "ACCOUNT", value_parser = payee)]
+        owner: Key,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Print where to pay a deposit: a numbered address with its QR code, or else the common address and a memo.
     Deposit {
         /// The account, as `ll1…`.
         #[arg(required_unless_present = "reserve", value_parser = payee)]
         account: Option<Key>,
+        /// The number of one of the account's addresses, from `account open`.
+        #[arg(long, conflicts_with = "reserve", value_parser = clap::value_parser!(u32).range(1..))]
+        number: Option<u32>,
         /// Pay the federation's reserve instead of an account.
         #[arg(long, conflicts_with = "account")]
         reserve: bool,
@@ -98,7 +110,7 @@ enum Command {
         #[arg(long, value_name = "ACCOUNT", value_parser = payee)]
         to: Key,
         /// What it gets, in satoshis. This account also pays the price.
-        #[arg(long, value_name = "SAT", value_parser = amount())]
+        #[arg(long, value_name = "SAT", value_parser = amount().range(1..))]
         amount: u64,
         #[command(flatten)]
         signing: Signing,
@@ -176,16 +188,23 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
     block_on(async {
         match command {
             Command::New(file) => print_public(&AnyKeys::Account(file.create(passphrase.path())?), format),
-            Command::Deposit { account, max_age, .. } => {
+            Command::Deposit { account, number, max_age, .. } => {
+                let number = number.map(AddressNumber);
+                if let Some((owner, number)) = account.zip(number) {
+                    ownership::check(&gateway, trust.as_ref(), owner, number, patience).await?;
+                }
                 let memo = account.map_or(Memo::Reserve, Memo::Account);
-                let Some(trust) = &trust else {
+                let common = if let Some(trust) = &trust {
+                    proven::instructions(&gateway, trust, memo, max_age, patience).await?
+                } else {
                     eprintln!(
                         "This address is the gateways' word. Check it with `--genesis` before you pay."
                     );
-                    return format.print(&Instructions::fetch(&gateway, memo).await?);
+                    Instructions::fetch(&gateway, memo).await?
                 };
-                format.print(&proven::instructions(&gateway, trust, memo, max_age, patience).await?)
+                format.print(&if let Some(number) = number { common.at(number)? } else { common })
             }
+            Command::Open { owner, signing } => pay(Box::new(AccountName(owner)), 0, signing).await,
             Command::Balance { account } => {
                 let answer = depositor::balance(&gateway, &account.0).await?;
                 if answer.available < answer.balance {
@@ -217,9 +236,9 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             Command::Follow { request, until } => {
                 let request = depositor::read_request(&request)?;
                 let receipt = send(&request).await?;
-                let goal = match until {
-                    Until::Broadcast if !request.is_transfer() => WithdrawalStatus::Broadcast,
-                    Until::Settled if !request.is_transfer() => WithdrawalStatus::Settled,
+                let goal = match (until, request.kind()) {
+                    (Until::Broadcast, RequestKind::Withdrawal) => WithdrawalStatus::Broadcast,
+                    (Until::Settled, RequestKind::Withdrawal) => WithdrawalStatus::Settled,
                     _ => return format.print_as(&receipt, &receipt),
                 };
                 let tell = |step: &_| eprintln!("{}", depositor::describe(step));

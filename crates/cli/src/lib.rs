@@ -72,7 +72,7 @@ pub enum Command {
     Status(status::Args),
     /// Watch a rotation, live.
     Watch(watch::Args),
-    /// List held deposits, withdrawals, transactions, motions or the vault's descriptors.
+    /// List held deposits, withdrawals, transactions, motions, addresses or descriptors.
     List(list::Args),
     /// Find a transaction, an account, a request, or the payments to an address.
     Search(search::Args),

@@ -37,6 +37,12 @@ enum List {
     Transactions,
     /// Motions that are collecting approvals.
     Motions,
+    /// The numbers of an account's deposit addresses.
+    Addresses {
+        /// Their owner.
+        #[arg(long)]
+        account: AccountName,
+    },
     /// Output descriptors, with which a watch-only wallet sees every coin that the vault has now.
     Descriptors,
 }
@@ -61,6 +67,7 @@ pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
             }
             List::Transactions => format.print(&Table::from(gateway.transactions().await?)),
             List::Motions => format.print(&Table::from(gateway.motions().await?)),
+            List::Addresses { account } => format.print(&lists::addresses(&gateway, account).await?),
             List::Descriptors => format.print(&Table::from(gateway.descriptors().await?)),
         }
     })

@@ -7,7 +7,7 @@ use axum::{
 };
 use bitcoin::Network;
 use federation::{
-    Position,
+    AddressNumber, Position,
     withdrawals::{Deferral, Refusal},
 };
 use serde::Serialize;
@@ -24,7 +24,9 @@ pub(crate) enum Fault {
     TooLarge,
     #[error("the address is not one of the {0} network")]
     BadAddress(Network),
-    #[error("a transfer pays an account, a withdrawal pays an address, and each has its own path")]
+    #[error(
+        "a withdrawal pays an address, a transfer pays an account, a new deposit address is for an account with the amount 0, and each has its own path"
+    )]
     WrongRecipient,
     #[error("the request is not signed by its account for this federation")]
     BadSignature,
@@ -32,6 +34,8 @@ pub(crate) enum Fault {
     UnknownAccount,
     #[error("there is no such {0}")]
     NotFound(&'static str),
+    #[error("no deposit address with the number {0} has been opened")]
+    Unopened(AddressNumber),
     #[error("this resource does not take this method")]
     Method,
     #[error("this account has used this id for other contents")]
@@ -77,7 +81,7 @@ impl Fault {
             Self::BadAddress(_) | Self::WrongRecipient => (400, "bad_address".into()),
             Self::BadSignature => (400, "bad_signature".into()),
             Self::UnknownAccount => (400, "unknown_account".into()),
-            Self::NotFound(_) => (404, "not_found".into()),
+            Self::NotFound(_) | Self::Unopened(_) => (404, "not_found".into()),
             Self::Method => (405, "method_not_allowed".into()),
             Self::Conflict => (409, "id_conflict".into()),
             Self::Refused(reason) => (422, name_of(reason)),
@@ -86,7 +90,8 @@ impl Fault {
             Self::Deferred(reason) => (503, name_of(reason)),
             Self::CatchingUp | Self::Unconfirmed => (503, "catching_up".into()),
             Self::Busy | Self::SlowBody => (503, "busy".into()),
-            Self::Undecided | Self::Unrecorded | Self::Unbalanced => (503, "undecided".into()),
+            Self::Undecided | Self::Unrecorded => (503, "undecided".into()),
+            Self::Unbalanced => (503, "unbalanced".into()),
             Self::Archived(_) => (503, "archived".into()),
         };
         let title = status_code(status).canonical_reason().unwrap_or_default().into();

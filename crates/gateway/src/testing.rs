@@ -30,7 +30,7 @@ pub fn state(position: u64, balances: &[(Key, u64)]) -> Arc<State> {
     let opening = Accounts::opening(&file, &bytes[..]).unwrap();
     let mut state = State::new(&Genesis { id: Digest([0; 32]), charter }, opening);
     for block in 1..=position {
-        state.apply(&[block as u8; 32], Timestamp(block * 1_000), &[]);
+        state.apply(&[block as u8; 32], Timestamp(block * 1_000), 0, &[]);
     }
     Arc::new(state)
 }

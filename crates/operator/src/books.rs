@@ -8,7 +8,7 @@ use gateway::Client;
 use gateway::api::{AccountName, Date, Found, Line, SearchQuery, Statement, StatementQuery};
 
 use crate::depositor::describe;
-use crate::lists::{Row, Table, fullest, or_dash};
+use crate::lists::{Row, Table, all_pages, or_dash};
 use crate::words::{date, sat, word};
 
 /// Every line between these dates. It fails unless some gateway has them all.
@@ -45,7 +45,7 @@ pub fn show(statement: &Statement) -> impl fmt::Display {
 
 impl Row for Line {
     const HEADING: &'static str = "TIME\tKIND\tAMOUNT\tFEE\tBALANCE\tREFERENCE\tCOUNTERPARTY";
-    const FIELDS: &'static str = "time position index kind reference counterparty amount fee balance";
+    const FIELDS: &'static str = "time position index kind reference counterparty number amount fee balance";
 
     fn cells(&self) -> Vec<String> {
         let checksummed =
@@ -64,18 +64,8 @@ impl Row for Line {
 
 /// All that is known of a txid, an account, a request's id or an address.
 pub async fn search(gateways: &Client, text: &str) -> Result<Table<Found>> {
-    let ask = async |gateway: &Client| {
-        let mut query = SearchQuery { q: text.into(), after: None, limit: Some(1_000) };
-        let mut page = gateway.search(&query).await?;
-        let mut table = Table { caught_up: true, history_after: page.history_after, items: Vec::new() };
-        while !page.items.is_empty() {
-            table.items.extend(page.items);
-            query.after = Some(page.next);
-            page = gateway.search(&query).await?;
-        }
-        Ok(table)
-    };
-    fullest(gateways, ask).await
+    let query = |after| SearchQuery { q: text.into(), after, limit: Some(1_000) };
+    all_pages(gateways, async |gateway, after| gateway.search(&query(after)).await).await
 }
 
 impl Row for Found {
@@ -112,7 +102,9 @@ impl Row for Found {
                 AccountName(it.to),
                 word(&it.status),
             ),
-            Self::Event(it) => format!("The federation's transaction was {} at {}", it.kind, date(it.time)),
+            Self::Event(it) => {
+                format!("Event `{}` at {}, in position {}", it.kind, date(it.time), it.position)
+            }
         }]
     }
 }

@@ -24,6 +24,7 @@ pub mod links;
 pub mod lists;
 pub mod log;
 pub mod motion;
+pub mod ownership;
 pub mod pause;
 pub mod progress;
 pub mod proven;

@@ -13,12 +13,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
-use federation::Genesis;
 use federation::proof::{BadProof, Incumbent, Proof, Root};
-use gateway::{
-    Client,
-    api::{ProofQuery, SignedRequest},
-};
+use federation::{AddressNumber, Genesis, Key, RequestId};
+use gateway::{Client, api::ProofQuery};
 use tokio::task::spawn_blocking;
 
 use crate::{canvass::ask_each, files};
@@ -62,6 +59,11 @@ impl Trust {
         Ok(Self { genesis: Arc::new(genesis), file, remembered, shown: Vec::new() })
     }
 
+    /// Where the proven owner of an address is remembered.
+    pub(crate) fn owner_file(&self, number: AddressNumber) -> PathBuf {
+        self.file.with_file_name(format!("addresses-{:.16}/{number}.toml", self.genesis.id.to_string()))
+    }
+
     /// Asks every gateway which committee is active.
     pub(crate) async fn refresh(&self, gateways: &Client) -> Arc<Self> {
         let ask = async |gateway: &Client| {
@@ -77,7 +79,7 @@ impl Trust {
     pub(crate) async fn examine<T: Send + 'static>(
         &self,
         gateway: &Client,
-        request: Option<&SignedRequest>,
+        request: Option<(Key, RequestId)>,
         judge: impl Fn(&Proof, Root) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         let from = async |known: Incumbent| {

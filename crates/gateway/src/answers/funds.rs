@@ -112,6 +112,7 @@ pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: Dep
         fee: deposit.fee,
         account: deposit.account,
         epoch: deposit.epoch,
+        number: deposit.number,
         height,
         orphaned: orphaned(state, &txid),
         status: if held.is_some() { DepositStatus::Held } else { DepositStatus::Credited },

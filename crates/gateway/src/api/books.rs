@@ -3,7 +3,7 @@
 use std::{ops::Range, str::FromStr, time::UNIX_EPOCH};
 
 use bitcoin::{Amount, SignedAmount};
-use federation::{Key, Position, Timestamp};
+use federation::{AddressNumber, Key, Position, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -45,6 +45,8 @@ pub struct Line {
     pub reference: Option<String>,
     /// The address that a withdrawal paid, or the other account.
     pub counterparty: Option<String>,
+    /// The number of the address that was paid or opened.
+    pub number: Option<AddressNumber>,
     /// What came in, or if it is negative, what went out.
     #[serde(with = "bitcoin::amount::serde::as_sat")]
     #[schema(value_type = i64)]
@@ -73,6 +75,8 @@ pub enum LineKind {
     TransferOut,
     /// The custodians paid it from the reserve.
     Disbursement,
+    /// It paid for a deposit address, for itself or another account.
+    AddressOpened,
 }
 
 impl Statement {
@@ -192,7 +196,7 @@ pub enum Found {
     Withdrawal(Withdrawal),
     /// A transfer with the id.
     Transfer(Transfer),
-    /// The federation's own transaction was planned, or settled.
+    /// The federation's own transaction was planned or settled, or a request for an address was decided.
     Event(Event),
 }
 

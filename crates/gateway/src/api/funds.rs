@@ -2,7 +2,7 @@
 
 use bitcoin::{Amount, SignedAmount, Txid};
 use federation::{
-    Epoch, Height, Key, PlanNumber, Position,
+    AddressNumber, Epoch, Height, Key, PlanNumber, Position,
     books::{Holdings, Tally},
     deposits::HoldReason,
     epochs::EpochState,
@@ -55,10 +55,13 @@ pub struct Deposit {
     /// What has been taken off that. A held one pays when it is released, unless it lacks only a memo.
     #[schema(value_type = u64)]
     pub fee: Amount,
-    /// The account in its memo, or the one that it was released to.
+    /// The account in its memo, the owner of its address, or the one that it was released to.
     pub account: Option<Key>,
     /// The epoch of the address that it paid.
     pub epoch: Epoch,
+    /// That address's number. It is 0 for the one that takes memos.
+    #[serde(default)]
+    pub number: AddressNumber,
     /// The height of the block in which it last settled.
     pub height: Height,
     /// Whether a deep reorganisation has taken that block away, and it has not settled again. A credit stands even so.
@@ -77,7 +80,7 @@ pub struct Deposit {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct DepositQuery {
-    /// Lists only this account's: those that were credited to it, and held ones whose memo names it.
+    /// Lists only this account's: those that were credited to it, and held ones whose memo or address names it.
     pub account: Option<AccountName>,
     /// Lists only this transaction's.
     #[param(value_type = Option<String>, pattern = "^[0-9a-fA-F]{64}$")]

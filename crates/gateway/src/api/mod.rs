@@ -3,6 +3,7 @@
 //! Amounts are satoshis, and times are Unix milliseconds on the log's clock.
 
 mod account;
+mod addresses;
 mod books;
 mod funds;
 mod health;
@@ -13,6 +14,7 @@ mod transfers;
 mod withdrawals;
 
 pub use account::*;
+pub use addresses::*;
 pub use books::*;
 pub use federation::epochs::EpochState;
 use federation::{Position, Timestamp};

@@ -22,7 +22,7 @@ pub struct Problem {
     /// - 409: `id_conflict`
     /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `not_available`, `fee_too_low`,
     ///   `insufficient_liquidity`, `reserve_low`, `over_limit`, `expired`
-    /// - 503: `catching_up`, `busy`, `undecided`, `archived`, `founding`, `halted`, `short`,
+    /// - 503: `catching_up`, `busy`, `undecided`, `archived`, `unbalanced`, `founding`, `halted`, `short`,
     ///   `overloaded`, `fees_too_high`, `paused`, `future_id`, `coins_in_flight`, `awaiting_signatures`, `awaiting_block`, `limited`
     pub code: String,
     /// The same for people. Its wording may change.

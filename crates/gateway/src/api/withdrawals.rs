@@ -7,6 +7,7 @@ use bitcoin::{
 };
 use federation::{
     Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
+    addresses::opening_script,
     settlement::Memo,
     withdrawals::{Deferral, Refusal},
 };
@@ -42,6 +43,33 @@ pub fn script_of(recipient: &str, network: Network) -> Option<ScriptBuf> {
     Some(recipient.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script())
 }
 
+/// What is signed to pay `amount` to a recipient with this script. To pay an account nothing is to open an address for it.
+pub(crate) fn script_for(amount: Amount, script: ScriptBuf) -> ScriptBuf {
+    let owner = Memo::parse(&script).and_then(Memo::account).filter(|_| amount == Amount::ZERO);
+    owner.map_or(script, |owner| opening_script(&owner))
+}
+
+/// What a request asks for. Each kind has its own path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// A payment to an address.
+    Withdrawal,
+    /// A payment to an account.
+    Transfer,
+    /// A deposit address for an account.
+    Opening,
+}
+
+impl RequestKind {
+    pub(crate) fn of(request: &Request) -> Self {
+        match (request.payee(), request.opens()) {
+            (Some(_), _) => Self::Transfer,
+            (_, Some(_)) => Self::Opening,
+            _ => Self::Withdrawal,
+        }
+    }
+}
+
 /// A signed request. Keep it until it is decided: sending the same one again is always safe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SignedRequest {
@@ -51,9 +79,9 @@ pub struct SignedRequest {
     pub account: Key,
     /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
     pub id: RequestId,
-    /// The recipient: an address for a withdrawal, and an account for a transfer.
+    /// The recipient: an address for a withdrawal, and an account for a transfer or a new deposit address.
     pub address: String,
-    /// Exactly what the recipient gets. The account also pays the price.
+    /// Exactly what the recipient gets, which is 0 for a new deposit address. The account also pays the price.
     #[schema(value_type = u64)]
     pub amount: Amount,
     /// The highest price that the account will pay: see `/v1/quote`. Without it, that is `withdrawal_fee`.
@@ -63,21 +91,36 @@ pub struct SignedRequest {
     /// BIP 340, on the hash tagged `ledgerline/withdrawal/v1` of
     /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`. With a `max_fee` the tag is
     /// `ledgerline/withdrawal/v2`, and `max_fee (8 bytes, big-endian)` follows the amount. For a transfer, the script is
-    /// `6a 23 4c 4c 01 ‖ the payee's account`.
+    /// `6a 23 4c 4c 01 ‖ the payee's account`, and for a new deposit address `6a 23 4c 4c 02 ‖ its owner`.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: Signature,
 }
 
 impl SignedRequest {
+    /// What it asks for.
+    pub fn kind(&self) -> RequestKind {
+        match (self.address.parse::<AccountName>(), self.amount) {
+            (Ok(_), Amount::ZERO) => RequestKind::Opening,
+            (Ok(_), _) => RequestKind::Transfer,
+            (Err(_), _) => RequestKind::Withdrawal,
+        }
+    }
+
     /// Whether it pays an account.
     pub fn is_transfer(&self) -> bool {
-        self.address.parse::<AccountName>().is_ok()
+        self.kind() == RequestKind::Transfer
     }
 
     /// What it asks for, unless its address is not one of this network.
     pub fn request(&self, network: Network) -> Option<Request> {
         let &Self { account, id, amount, max_fee, .. } = self;
-        Some(Request { account, id, amount, max_fee, script: script_of(&self.address, network)? })
+        Some(Request {
+            account,
+            id,
+            amount,
+            max_fee,
+            script: script_for(amount, script_of(&self.address, network)?),
+        })
     }
 
     /// Signs a request with a fresh id, which carries the present time.
@@ -102,7 +145,7 @@ impl SignedRequest {
         max_fee: Option<Amount>,
     ) -> Self {
         let account = Key::from(secret.public());
-        let request = Request { account, id, amount, max_fee, script: address.script() };
+        let request = Request { account, id, amount, max_fee, script: script_for(amount, address.script()) };
         let signature = secret.sign(&request.message(federation).0);
         Self { account, id, address: address.to_string(), amount, max_fee, signature }
     }
@@ -112,7 +155,7 @@ impl SignedRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct QuoteQuery {
-    /// What the recipient would get.
+    /// What the recipient would get. 0 to an account quotes a new deposit address for it.
     #[param(value_type = u64, maximum = 2_100_000_000_000_000_u64)]
     pub amount: Amount,
     /// The recipient: an address for a withdrawal, and an account for a transfer.
@@ -139,7 +182,8 @@ pub struct Quote {
 pub struct Accepted {
     /// Always `accepted`, however far the payment has come since.
     pub status: WithdrawalStatus,
-    /// Its place in the order of payment. Transfers are numbered apart from withdrawals.
+    /// Its place in the order of payment. Transfers are numbered apart from withdrawals. For a new deposit
+    /// address, it is that address's number.
     pub sequence: Sequence,
     /// What the account has paid on top of the amount. It is final.
     #[schema(value_type = u64)]

@@ -60,8 +60,8 @@ fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
 fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, Found)> {
     view.index.mentions(term, after).filter_map(|(number, subject)| {
         let found = match subject {
-            Subject::Decided(decision) => decided(view, decision),
-            Subject::Transaction { .. } => {
+            Subject::Decided(decision) if decision.request.opens().is_none() => decided(view, decision),
+            Subject::Decided(_) | Subject::Transaction { .. } => {
                 let (_, json) = view.index.events(Place::of_number(number - 1)).next()?;
                 Found::Event(serde_json::from_str(&json).expect("the store holds only what we wrote"))
             }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use bitcoin::Address;
-use federation::{Amount, Key};
+use federation::{AddressNumber, Amount, Key};
 
 use super::{
     cursor::Cursor,
@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     api::*,
-    index::{Decision, LineRecord, Place, Subject},
+    index::{Decision, LineRecord, Outcome, Place, Subject},
     problem::Fault,
     view::View,
 };
@@ -70,17 +70,22 @@ fn line(view: &View, account: Key, record: &LineRecord, balance: Amount) -> Line
     let &LineRecord { place: Place { position, index }, time, ref subject, .. } = record;
     let change =
         subject.changes().into_iter().find(|it| it.account == account).expect("it was filed for that");
-    let (reference, counterparty) = match subject {
+    let (reference, counterparty, number) = match subject {
         Subject::DepositCredited { deposit } | Subject::DepositReleased { deposit, .. } => {
-            (Some(deposit.outpoint.to_string()), None)
+            (Some(deposit.outpoint.to_string()), None, Some(deposit.number))
         }
-        Subject::Decided(Decision { request, .. }) => {
-            let other = if request.account == account { request.payee() } else { Some(request.account) };
+        Subject::Decided(Decision { request, outcome: Outcome::Accepted(sequence, _), .. }) => {
+            let other = if request.account == account {
+                request.payee().or(request.opens())
+            } else {
+                Some(request.account)
+            };
             let address =
                 || Address::from_script(&request.script, view.state.network()).ok().map(|it| it.to_string());
-            (Some(request.id.to_string()), other.map(|it| it.to_string()).or_else(address))
+            let number = request.opens().map(|_| AddressNumber(sequence.0 as u32));
+            (Some(request.id.to_string()), other.map(|it| it.to_string()).or_else(address), number)
         }
-        _ => (None, None),
+        _ => (None, None, None),
     };
     Line {
         position,
@@ -89,6 +94,7 @@ fn line(view: &View, account: Key, record: &LineRecord, balance: Amount) -> Line
         kind: change.kind,
         reference,
         counterparty,
+        number,
         amount: change.amount,
         fee: change.fee,
         balance,

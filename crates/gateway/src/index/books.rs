@@ -14,7 +14,7 @@ use fjall::{Result, Slice};
 use serde::Deserialize;
 
 use super::{Batch, Error, Index, Place, Snapshot, events::Stored, records::*};
-use crate::api::LineKind;
+use crate::api::{LineKind, RequestKind};
 
 /// The next block waits for no more than this many old events.
 const FILED_AT_ONCE: usize = 500;
@@ -92,6 +92,7 @@ impl Subject {
                         debit(LineKind::TransferOut),
                         change(payee, LineKind::TransferIn, 1, request.amount, Amount::ZERO),
                     ],
+                    None if request.opens().is_some() => vec![debit(LineKind::AddressOpened)],
                     None => vec![debit(LineKind::Withdrawal)],
                 }
             }
@@ -104,7 +105,7 @@ impl Subject {
         let key = |term: &[u8]| mention_key(term, &number.to_be_bytes());
         match self {
             Self::Decided(Decision { request, outcome: Outcome::Accepted(..), .. })
-                if !request.script.is_op_return() =>
+                if RequestKind::of(request) == RequestKind::Withdrawal =>
             {
                 vec![key(request.id.as_bytes()), key(request.script.as_bytes())]
             }
@@ -113,7 +114,7 @@ impl Subject {
             // Its key may never have become that of its epoch.
             Self::DepositHeld { reason: HoldReason::Early, .. } => Vec::new(),
             Self::DepositCredited { deposit } | Self::DepositHeld { deposit, .. } => {
-                let paid = state.epoch(deposit.epoch).map(|epoch| epoch.group_key);
+                let paid = state.epoch(deposit.epoch).and_then(|epoch| epoch.group_key.at(deposit.number));
                 Vec::from_iter(paid.map(|paid| key(paid.script().as_bytes())))
             }
             _ => Vec::new(),

@@ -81,6 +81,12 @@ impl Snapshot {
         numbers.map(|(_, number)| self.decided_by(&number))
     }
 
+    /// Accepted openings, each with its address's number, beyond `after`: all, or those for one owner.
+    pub fn openings(&self, owner: Option<Key>, after: u64) -> impl Iterator<Item = (u64, Decision)> {
+        self.scan(openings_of(owner), Some(opening_key(owner, after)), false)
+            .map(|(key, number)| (number_in(&key), self.decided_by(&number)))
+    }
+
     /// The payouts of this withdrawal in their order, if it is paid in parts.
     pub fn parts(&self, sequence: Sequence) -> impl Iterator<Item = PartRecord> {
         self.scan(Table::Parts.numbered(sequence.0), None, false).map(|(_, bytes)| decode(&bytes))
@@ -103,7 +109,14 @@ impl Snapshot {
         self.scan(list.prefix(), Some(list.key(after)), false).map(move |(key, bytes)| {
             let number = number_in(&key);
             let is_record = matches!(list, DepositList::All);
-            (number, decode(&if is_record { bytes } else { self.follow(&DepositList::All.key(number)) }))
+            (
+                number,
+                DepositRecord::decode(&if is_record {
+                    bytes
+                } else {
+                    self.follow(&DepositList::All.key(number))
+                }),
+            )
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint, Txid};
 use federation::{
-    Epoch, Event, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
+    AddressNumber, Epoch, Event, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
     books::Tally,
     deposits::{Deposit, HoldReason},
     withdrawals::{MAX_CLOCK_LEAD_MS, Refusal},
@@ -40,7 +40,7 @@ pub(super) enum Table {
     AccountDeposits,
     /// txid ‖ a deposit's number → nothing
     TransactionDeposits,
-    /// account ‖ id → the number of the event that is a transfer's [`Decision`]
+    /// account ‖ id → the number of the event that is a transfer's or an opening's [`Decision`]
     TransferDecisions,
     /// A transfer's sequence → the same
     Transfers,
@@ -70,6 +70,10 @@ pub(super) enum Table {
     Lines,
     /// The length of a request's id, a script or our own txid ‖ that ‖ the number of an event that has it → nothing
     Mentions,
+    /// An address's number → the number of the event that opened it
+    Openings,
+    /// Its owner ‖ an address's number → the same
+    AccountOpenings,
 }
 
 impl Table {
@@ -115,6 +119,15 @@ pub(super) fn transfer_key(account: Option<Key>, sequence: Option<Sequence>) -> 
     let list =
         account.map_or(Table::Transfers.key(&[]), |account| Table::AccountTransfers.key(&[&account.0]));
     list.into_iter().chain(sequence.into_iter().flat_map(|sequence| sequence.0.to_be_bytes())).collect()
+}
+
+/// The prefix of the list of all openings, or of one owner's.
+pub(super) fn openings_of(owner: Option<Key>) -> Vec<u8> {
+    owner.map_or(Table::Openings.key(&[]), |owner| Table::AccountOpenings.key(&[&owner.0]))
+}
+
+pub(super) fn opening_key(owner: Option<Key>, number: u64) -> Vec<u8> {
+    [&openings_of(owner)[..], &number.to_be_bytes()].concat()
 }
 
 pub(super) fn held_number_key(outpoint: &OutPoint) -> Vec<u8> {
@@ -195,6 +208,9 @@ impl Decision {
             | Event::Transferred { request, sequence, fee, .. } => {
                 (request, Outcome::Accepted(*sequence, *fee))
             }
+            Event::AddressOpened { request, number, fee, .. } => {
+                (request, Outcome::Accepted(Sequence(number.0.into()), *fee))
+            }
             Event::Refused { request, reason, price } => (request, Outcome::Refused(*reason, *price)),
             _ => return None,
         };
@@ -205,9 +221,12 @@ impl Decision {
     pub fn into_event(self, parts: impl FnOnce(Sequence) -> u64) -> Event {
         let request = self.request;
         match self.outcome {
-            Outcome::Accepted(sequence, fee) => match request.payee() {
-                Some(to) => Event::Transferred { request, to, sequence, fee },
-                None => Event::Accepted { request, sequence, parts: parts(sequence), fee },
+            Outcome::Accepted(sequence, fee) => match (request.payee(), request.opens()) {
+                (Some(to), _) => Event::Transferred { request, to, sequence, fee },
+                (_, Some(owner)) => {
+                    Event::AddressOpened { request, owner, number: AddressNumber(sequence.0 as u32), fee }
+                }
+                _ => Event::Accepted { request, sequence, parts: parts(sequence), fee },
             },
             Outcome::Refused(reason, price) => Event::Refused { request, reason, price },
         }
@@ -232,7 +251,7 @@ pub(crate) struct PartRecord {
 }
 
 /// A deposit that was credited or held. Funding of the reserve is neither.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct DepositRecord {
     pub deposit: Deposit,
     pub held: Option<HoldReason>,
@@ -248,6 +267,18 @@ pub(crate) struct Release {
 }
 
 impl DepositRecord {
+    /// The address's number comes last, since the records of rules 2 have none.
+    pub(super) fn stored(&self) -> impl Serialize + use<> {
+        let Deposit { outpoint, amount, fee, account, epoch, height, number } = self.deposit;
+        (outpoint, amount, fee, account, epoch, height, self.held, self.release, number)
+    }
+
+    pub(super) fn decode(stored: &[u8]) -> Self {
+        let (outpoint, amount, fee, account, epoch, height, held, release, number) =
+            decode(&[stored, &[0]].concat());
+        Self { deposit: Deposit { outpoint, amount, fee, account, epoch, height, number }, held, release }
+    }
+
     /// Whether a list with these filters has this record. A released deposit keeps its old place in a list that had it
     /// while it was held, and has the new one in any other. So no cursor meets it twice, or passes it unseen.
     pub fn is_listed(&self, status: Option<DepositStatus>, account: Option<Key>) -> bool {

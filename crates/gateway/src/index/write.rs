@@ -6,7 +6,7 @@ use federation::{
     Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
     deposits::{Deposit, HoldReason},
 };
-use fjall::{Database, Keyspace, Result};
+use fjall::{Database, Keyspace, Result, Slice};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::json;
 
@@ -14,7 +14,7 @@ use super::{
     events::{Place, Stored},
     records::*,
 };
-use crate::api::WithdrawalStatus;
+use crate::api::{RequestKind, WithdrawalStatus};
 
 /// One block's changes. Later events of the block see those of earlier ones.
 pub(super) struct Batch<'a> {
@@ -68,16 +68,20 @@ impl<'a> Batch<'a> {
 
     /// The state machine decides an id once: it remembers the id until it has expired. So this overwrites nothing.
     fn decide(&mut self, decision: Decision, number: u64) -> Stored {
-        let (payer, payee) = (decision.request.account, decision.request.payee());
-        let table = if payee.is_some() { Table::TransferDecisions } else { Table::Decisions };
-        self.put(decision_key(table, &payer, decision.request.id), &number);
-        if payee.is_none() {
+        let (request, payer) = (&decision.request, decision.request.account);
+        if RequestKind::of(request) == RequestKind::Withdrawal {
+            self.put(decision_key(Table::Decisions, &payer, request.id), &number);
             self.put(Table::AccountDecisions.key(&[&payer.0, &number.to_be_bytes()]), &number);
+        } else {
+            self.put(decision_key(Table::TransferDecisions, &payer, request.id), &number);
         }
         if let Outcome::Accepted(sequence, _) = decision.outcome {
-            let lists = match payee {
-                Some(_) => [None, Some(payer), payee].map(|list| transfer_key(list, Some(sequence))).into(),
-                None => vec![Table::Sequences.numbered(sequence.0)],
+            let lists = match (request.payee(), request.opens()) {
+                (None, None) => vec![Table::Sequences.numbered(sequence.0)],
+                (None, owner) => [None, owner].map(|list| opening_key(list, sequence.0)).into(),
+                (payee, _) => {
+                    [None, Some(payer), payee].map(|list| transfer_key(list, Some(sequence))).into()
+                }
             };
             lists.into_iter().for_each(|key| self.put(key, &number));
         }
@@ -156,7 +160,7 @@ impl<'a> Batch<'a> {
             self.put(DepositList::Of(account).key(number), &());
         }
         self.put(DepositList::In(record.deposit.outpoint.txid).key(number), &());
-        self.put(DepositList::All.key(number), record);
+        self.put(DepositList::All.key(number), &record.stored());
     }
 
     fn release(&mut self, number: u64, deposit: &Deposit, account: Key) -> Result<()> {
@@ -166,7 +170,8 @@ impl<'a> Batch<'a> {
             self.add_deposit(number, &Deposit { account: Some(account), ..deposit.clone() }, None);
             return Ok(());
         };
-        let held: DepositRecord = self.get(&DepositList::All.key(old_number))?.expect("it has a number");
+        let held =
+            DepositRecord::decode(&self.bytes(&DepositList::All.key(old_number))?.expect("it has a number"));
         let named = held.deposit.account;
         self.changes.extend([(key, None), (DepositList::Held.key(old_number), None)]);
         self.changes.extend(named.map(|named| (DepositList::Of(named).key(old_number), None)));
@@ -181,10 +186,14 @@ impl<'a> Batch<'a> {
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {
-        Ok(match self.changes.get(key) {
-            Some(changed) => changed.as_deref().map(decode),
-            None => self.keyspace.get(key)?.as_deref().map(decode),
-        })
+        Ok(self.bytes(key)?.as_deref().map(decode))
+    }
+
+    fn bytes(&self, key: &[u8]) -> Result<Option<Slice>> {
+        match self.changes.get(key) {
+            Some(changed) => Ok(changed.as_deref().map(Slice::from)),
+            None => self.keyspace.get(key),
+        }
     }
 
     pub fn put(&mut self, key: Vec<u8>, record: &impl Serialize) {

@@ -17,8 +17,11 @@ const OPENING: u64 = 1_000_000;
 const UPGRADE: u64 = 10;
 const PER_BLOCK: u64 = 120;
 
-/// Each account's true balances, with the positions of their blocks. The last account is idle after the upgrade.
-fn play(index: &mut Index) -> (Arc<State>, BTreeMap<Key, Vec<(u64, u64)>>) {
+/// Each with the position of its block before it.
+type Balances = Vec<(u64, u64)>;
+
+/// Gives each account's true balances. The last account is idle after the upgrade.
+fn play(index: &mut Index) -> (Arc<State>, BTreeMap<Key, Balances>) {
     let mut truth = BTreeMap::from(ACCOUNTS.map(|account| (account, vec![(0, OPENING)])));
     let (mut random, mut state) = (StdRng::seed_from_u64(1), testing::state(0, &[]));
     for position in 1..=2 * UPGRADE {
@@ -39,6 +42,7 @@ fn play(index: &mut Index) -> (Arc<State>, BTreeMap<Key, Vec<(u64, u64)>>) {
                 account: Some(account),
                 epoch: Epoch(0),
                 height: Height(1),
+                number: AddressNumber(0),
             };
             let (event, changes) = match random.gen_range(0..4) {
                 0 => (
@@ -70,7 +74,7 @@ fn play(index: &mut Index) -> (Arc<State>, BTreeMap<Key, Vec<(u64, u64)>>) {
 }
 
 /// The opening balance, and each line's position and balance.
-fn read(view: &View, account: Key, mut query: StatementQuery) -> Result<(u64, Vec<(u64, u64)>), String> {
+fn read(view: &View, account: Key, mut query: StatementQuery) -> Result<(u64, Balances), String> {
     let (mut opening, mut lines) = (None, Vec::new());
     loop {
         let page = page(view, account, &StatementQuery { limit: Some(97), ..query.clone() })
