@@ -8,7 +8,7 @@ use harness::Options;
 use serde_json::Value;
 use service::now_ms;
 
-use crate::bank::*;
+use crate::{bank::*, books::run};
 
 const LIFETIME_MS: u64 = 20_000;
 
@@ -108,6 +108,21 @@ async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_agai
     assert!(list(&["g2"], &["--limit", "1"]).await.starts_with("SEQUENCE"));
     let said = list(&["g2", "g1"], &[]).await;
     assert!(said.starts_with("SEQUENCE") && said.contains(&paid.id.to_string()), "{said}");
+
+    // The statement begins with the balance at the bookmark, and no command passes it off as the whole.
+    let (query, line) = (Default::default(), format!("account statement {account} --csv"));
+    let whole = bank.gateways[0].statement(&account, &query).await?;
+    let part = bank.gateways[1].statement(&account, &query).await?;
+    let (before, since) = whole.items.split_at(whole.items.partition_point(|line| line.position <= bookmark));
+    assert_eq!((part.history_after, &part.items[..]), (bookmark, since));
+    assert_eq!(part.opening_balance, before.last().unwrap().balance);
+    for line in [line.clone(), format!("{line} --from 2020-01-01")] {
+        assert!(run(&bank, &["g2"], &line).await.unwrap_err().contains("no gateway has all of that period"));
+    }
+    assert_eq!(run(&bank, &["g2", "g1"], &line).await.unwrap().lines().count(), 1 + whole.items.len());
+    let said = run(&bank, &["g2"], &format!("list withdrawals --account {account} --csv")).await;
+    assert!(said.unwrap_err().contains("knows only what came after"));
+    assert!(run(&bank, &["g2"], &format!("search {}", paid.id)).await.unwrap().starts_with("INCOMPLETE"));
 
     let find = async |request: &SignedRequest| {
         custody(&bank, &format!("log find {} {}", request.account, request.id)).await

@@ -74,15 +74,19 @@ fn problem(status: u16, code: &str, detail: &str) -> Value {
     json!({"type": "", "title": "", "status": status, "code": code, "detail": detail})
 }
 
-struct Depositor {
-    folder: tempfile::TempDir,
+pub struct Depositor {
+    pub folder: tempfile::TempDir,
     account: Key,
 }
 
 impl Depositor {
     fn new() -> Self {
+        Self::with(Secret::generate(&mut rand::rngs::OsRng))
+    }
+
+    pub fn with(secret: Secret) -> Self {
         use std::os::unix::fs::PermissionsExt;
-        let (folder, secret) = (tempfile::tempdir().unwrap(), Secret::generate(&mut rand::rngs::OsRng));
+        let folder = tempfile::tempdir().unwrap();
         let (passphrase, key) = (folder.path().join("passphrase"), folder.path().join("account.key"));
         std::fs::write(&passphrase, "a passphrase").unwrap();
         std::fs::set_permissions(&passphrase, std::fs::Permissions::from_mode(0o600)).unwrap();
@@ -97,7 +101,7 @@ impl Depositor {
         self.run_patiently(line, "1s", &gateways.join(",")).await
     }
 
-    async fn run_patiently(&self, line: &str, patience: &str, gateways: &str) -> (bool, String) {
+    pub async fn run_patiently(&self, line: &str, patience: &str, gateways: &str) -> (bool, String) {
         let line =
             format!("account {line} --patience {patience} --passphrase-file passphrase --gateway {gateways}");
         let mut command = Command::new(env!("CARGO_BIN_EXE_custody"));

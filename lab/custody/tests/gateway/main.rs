@@ -1,9 +1,11 @@
 //! The HTTP API of real gateways, in front of a real federation.
 
+mod addresses;
 mod alarms;
 mod answers;
 mod bank;
 mod bookmark;
+mod books;
 mod cursors;
 mod dust;
 mod liars;
