@@ -174,7 +174,7 @@ impl World {
             hash,
             made_at: self.now,
             bytes: 0,
-            size: 0,
+            size: federation::volume::size_of(&[] as &[Vec<u8>]),
             timestamp: parent.timestamp,
             state,
             record,
