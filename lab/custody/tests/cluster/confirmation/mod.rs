@@ -1,6 +1,7 @@
 //! Whatever all the replicas do, no answer is ever contradicted, since a block counts only once the members have it.
 
 mod clients;
+mod cuts;
 mod replicas;
 
 use std::time::Duration;
@@ -45,6 +46,16 @@ async fn await_metric(devnet: &Devnet, node: &str, name: &str, least: f64) -> Re
     eventually(&format!("{name} of {node}"), async || Ok(read().await?.filter(|it: &f64| *it >= least))).await
 }
 
+/// Returns once the new committee is active. The ledger is paused, so the handover lasts until it is resumed.
+async fn begin_handover(devnet: &Devnet) -> Result<()> {
+    devnet.pause("ledger")?;
+    devnet.rotate(&Rotation::to("s5-s8")?).await?;
+    let is_active =
+        async || Ok(devnet.gateway(0).status().await.ok().filter(|it| it.epoch == Some(Epoch(1))));
+    assert!(!eventually("the activation", is_active).await?.sweeps.is_empty());
+    Ok(())
+}
+
 /// Waits until only this epoch is left.
 async fn await_handover(devnet: &Devnet, epoch: u64) -> Result<()> {
     let is_done = async || {
@@ -82,6 +93,24 @@ async fn all_replicas_are_rolled_back_across_a_handover_between_disjoint_committ
         async || Ok(devnet.gateway(0).status().await.ok().filter(|it| it.epoch == Some(Epoch(1))));
     eventually("the activation", is_active).await?;
     backup.restore()?;
+    clients.are_served_by(1).await?;
+    await_handover(&devnet, 1).await?;
+    devnet.kill_together(&names(&OLD))?;
+    clients.are_served_by(0).await?;
+    clients.finish(&devnet).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_replicas_are_wiped_in_a_handover_between_disjoint_committees() -> Result<()> {
+    let (devnet, clients) = under_load(4).await?;
+    begin_handover(&devnet).await?;
+    let replicas = devnet.names(Role::Bulletin);
+    devnet.kill_together(&replicas)?;
+    for replica in &replicas {
+        devnet.wipe(replica).await?;
+    }
+    devnet.start_together(&replicas)?;
+    devnet.resume("ledger")?;
     clients.are_served_by(1).await?;
     await_handover(&devnet, 1).await?;
     devnet.kill_together(&names(&OLD))?;

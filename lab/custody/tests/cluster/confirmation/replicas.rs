@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use harness::{Devnet, Role};
 use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, task::JoinSet};
 
-/// Copies of the replicas' folders, as they all were at one moment.
+/// Copies of the running replicas' folders, as they all were at one moment.
 pub struct Backup<'a> {
     devnet: &'a Devnet,
     names: Vec<String>,
@@ -20,7 +20,8 @@ pub struct Backup<'a> {
 impl<'a> Backup<'a> {
     /// `meanwhile` runs while the replicas are frozen.
     pub fn take(devnet: &'a Devnet, meanwhile: impl FnOnce() -> Result<()>) -> Result<Self> {
-        let names = devnet.names(Role::Bulletin);
+        let mut names = devnet.names(Role::Bulletin);
+        names.retain(|name| devnet.pid(name).is_some());
         names.iter().try_for_each(|name| devnet.pause(name))?;
         meanwhile()?;
         names.iter().try_for_each(|name| copy(&devnet.dir().join(name), &devnet.dir().join(twin(name))))?;
@@ -40,7 +41,7 @@ impl<'a> Backup<'a> {
     }
 
     /// Starts the copies beside the originals, on a network of their own, so that the log forks.
-    pub fn run_too(self) -> Result<Twins> {
+    pub fn run_too(&self) -> Result<Twins> {
         let ports = service::free_ports(3 * self.names.len())?;
         let address =
             |replica: usize, port: usize| toml::Value::from(ports.address(3 * replica + port).to_string());
