@@ -231,9 +231,9 @@ impl Progress {
         };
         known
             .refused_cut
-            .or(known.missed_cut)
             .or(known.stuck)
             .or(fork.map(|(fork, _)| Doubt::Forked(fork)))
+            .or(known.missed_cut)
             .or_else(too_few)
     }
 

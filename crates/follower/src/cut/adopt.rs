@@ -122,7 +122,10 @@ impl Folder {
         let mut snapshots = self.snapshots(&opening.state)?.map(|snapshot| snapshot.anchor());
         let snapshots_to =
             snapshots.find(|it| it.position == start || is_kept(it)).map_or(Position(0), |it| it.position);
-        let records_to = anchor.filter(is_kept).map_or(snapshots_to, |anchor| anchor.position);
+        let (volume, last_kept) = (parent.state.volume(), parent.anchor());
+        let own_last = records.read(volume.number, last_kept.position.since(volume.base)).next();
+        let reached = own_last.filter(|record| record.to_block().hash == last_kept.hash).map(|_| last_kept);
+        let records_to = reached.or(anchor.filter(is_kept)).map_or(snapshots_to, |block| block.position);
         Ok(Some((file, Accepted { parent: parent.clone(), snapshots_to, records_to })))
     }
 

@@ -152,3 +152,14 @@ async fn a_branch_is_given_up_only_when_t_members_are_on_another() {
     bench.grow(1);
     assert!(bench.tally.is_losing() && bench.tally.confirmed() == Position(0));
 }
+
+#[tokio::test]
+async fn answers_from_before_a_cut_and_after_it_do_not_add_up() {
+    let mut bench = Bench::new(3);
+    assert_eq!([bench.hear(0, at(3), 5), bench.hear(1, at(4), 5), bench.hear(2, at(4), 5)], [(0, 0); 3]);
+    let mut state = State::clone(bench.tally.state());
+    state.apply_cut(&at(4).hash, &state.cut(&at(3).hash));
+    bench.tally.extend(Arc::new(state), at(4).hash);
+    assert_eq!(bench.hear(3, at(3), 5), (0, 0));
+    assert_eq!(bench.hear(3, at(4), 5), (4, 5));
+}

@@ -104,3 +104,24 @@ async fn a_block_that_is_stamped_over_an_hour_ahead_waits_until_it_is_not() {
     assert!(patiently(follower.next()).await.unwrap().may_sign);
     assert!(service::now_ms() >= due_ms && progress.doubt().is_none());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rotten_batch_is_fetched_again_and_the_anchor_outlasts_that() {
+    let site = Site::new();
+    site.start_replica();
+    until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    site.await_silence("signer");
+    let first = site.anchor_now("signer").position;
+    until(&mut site.follow(signer(&site)).await, |update| update.state.position() > first).await.unwrap();
+    site.await_silence("signer");
+    let segment = site.segments("signer", 0).remove(0);
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[100] ^= 1;
+    fs::write(segment, bytes).unwrap();
+    assert!(!heights(&site, 0).contains(&1));
+
+    let is_mended = || (1..=first.0).all(|height| heights(&site, 0).contains(&height));
+    let anchor = until(&mut site.follow(signer(&site)).await, |it| it.may_sign && is_mended()).await.unwrap();
+    let again = until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    assert!(again.state.position() >= anchor.state.position());
+}

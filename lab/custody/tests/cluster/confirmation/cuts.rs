@@ -222,12 +222,13 @@ async fn a_forged_cut_a_low_one_and_one_whose_replicas_never_start_lose_nothing(
 async fn of_two_rival_cuts_only_the_one_with_a_quorum_answers() -> Result<()> {
     let (devnet, clients) = under_load(0).await?;
     let stops = Stops::of(&devnet, &OLD)?;
+    let winner = stops.write(&devnet, &FOUNDING, &OLD)?;
     copy_genesis(&devnet, "rival")?;
     fs::rename(stops.write(&devnet, &SPARE, &OLD)?, devnet.dir().join("rival/cut-1"))?;
     for node in SPARE.into_iter().chain(["s3", "s4", "g2"]) {
         start_beside(&devnet, node, "../rival").await?;
     }
-    stops.cut(&devnet, &FOUNDING, &OLD)?;
+    cut::install(&federation(&devnet)?, &winner)?;
     for gateway in 0..2 {
         await_words(&devnet, &[["g1", "g2"][gateway]], "has taken a cut").await?;
         let is_unsure =
