@@ -10,6 +10,7 @@ from nacl.signing import VerifyKey
 from bitcoin import Reader, sha256, tagged, verifies
 
 EXPORT = b"bulletin-log-v1\n"
+CUT = b"custody-cut-v1\n\0"
 
 
 def block_hash(height, time, parent, body):
@@ -74,15 +75,52 @@ def read_head(text, challenge, key, namespace, replicas):
 
 
 def parts(data):
-    """An export's volumes, each with its namespace, its first and last heights, and its unread records."""
+    """An export's volumes, each with its namespace, its first and last heights, its unread records, and any cuts."""
     reader = Reader(data)
     while not reader.done():
         if reader.take(len(EXPORT)) != EXPORT:
             raise ValueError("not an export")
         part = SimpleNamespace(namespace=reader.take(32), first=reader.number(8), last=reader.number(8), records=[])
-        while not reader.done() and not data.startswith(EXPORT, reader.at):
+        while not reader.done() and not data.startswith((EXPORT, CUT), reader.at):
             part.records.append(reader.take(reader.number(4))[1:])
+        part.cuts = []
+        while data.startswith(CUT, reader.at):
+            reader.take(len(CUT))
+            part.cuts.append(reader.take(reader.number(4)))
+            if reader.number(1):
+                raise ValueError("a cut in an export brings no volumes")
         yield part
+
+
+def read_cut(signed: bytes, federation: bytes, blocks: dict[int, SimpleNamespace]) -> SimpleNamespace:
+    """The cut block after these, and the volume that it `opens`. The caller must judge who has `stopped` and `approved`."""
+    reader = Reader(signed)
+    term, at_volume = reader.leb128(), reader.at
+    reader.leb128()
+    volume = signed[at_volume : reader.at]
+    position, parent, time, at_rules = reader.leb128(), reader.take(32), reader.leb128(), reader.at
+    reader.leb128()
+    replicas = tuple(bytes.fromhex(card["key"]) for card in many(reader, replica))
+    digest = tagged("custody/cut/v1", federation + signed[: reader.at])
+    amended = volume + signed[at_rules : reader.at] + bytes(3)
+    namespace = tagged("custody/volume/v1", federation + (position + 1).to_bytes(8) + digest + amended)
+
+    def stop(_: Reader) -> tuple[str, bool]:
+        start, own_term, at, named = reader.at, reader.leb128(), reader.leb128(), reader.take(32)
+        message, member = tagged("custody/stop/v1", federation + signed[start : reader.at]), reader.take(32)
+        is_kept = own_term == term and at in blocks and blocks[at].hash == named
+        return member.hex(), verifies(member, message, counted(reader)) and is_kept
+
+    def approval(_: Reader) -> tuple[str, bool]:
+        custodian = reader.take(32)
+        return custodian.hex(), verifies(custodian, digest, counted(reader))
+
+    stops, approvals, last = dict(many(reader, stop)), dict(many(reader, approval)), blocks[len(blocks)]
+    follows = (position, parent, time) == (len(blocks), last.hash, last.time)
+    block = SimpleNamespace(stamp=time, time=time, hash=digest, body=b"", entries=[], stopped=set(stops), approved=set(approvals))
+    block.sound = follows and reader.done() and all(stops.values()) and all(approvals.values())
+    block.opens = SimpleNamespace(namespace=namespace, base=position + 1, replicas=replicas, proposal=None)
+    return block
 
 
 def read_records(part, replicas):
@@ -105,18 +143,25 @@ def read_export(text, federation, replicas):
     volumes, blocks, now, found = [], {}, 0, list(parts(bytes.fromhex(text)))
     for part in found:
         base, proposal = len(blocks), opener(part.namespace, federation, blocks)
-        if proposal:
+        if volumes and volumes[-1].namespace == part.namespace:  # A cut has opened it.
+            replicas = volumes.pop().replicas
+        elif proposal:
             replicas = tuple(bytes.fromhex(replica["key"]) for replica in proposal.amendment.replicas)
         elif volumes or part.namespace != federation:
             raise ValueError(f"nothing on this federation's log opens the volume after position {base}")
         volumes.append(SimpleNamespace(namespace=part.namespace, base=base, replicas=replicas, proposal=proposal))
         for block in read_records(part, replicas):
-            if block.height > part.last and part is not found[-1]:  # Void, and there only to prove the last.
+            if block.height > part.last and (part.cuts or part is not found[-1]):  # Void, and there only to prove the last.
                 blocks[base + part.last].sound &= block.sound
                 continue
             block.time = now = max(now, block.stamp)
             block.entries = list(entries(block.body, base + block.height, federation))
             blocks[base + block.height] = block
+        for cut in part.cuts:
+            block = read_cut(cut, federation, blocks)
+            block.height = len(blocks) + 1 - volumes[-1].base
+            blocks[len(blocks) + 1] = block
+            volumes.append(block.opens)
     return volumes, blocks
 
 
@@ -237,10 +282,11 @@ def credit(reader):
     return (counted(reader)[::-1].hex(), reader.leb128()), reader.take(32).hex()
 
 
-def amendment(reader):
-    def replica(reader):
-        return {field: counted(reader).decode() for field in ("name", "key", "peer_address", "client_address")}
+def replica(reader):
+    return {field: counted(reader).decode() for field in ("name", "key", "peer_address", "client_address")}
 
+
+def amendment(reader):
     start, amended = reader.at, SimpleNamespace(volume=reader.leb128(), rules=reader.leb128())
     amended.replicas = many(reader, replica)
     amended.params = dict(many(reader, lambda _: (counted(reader).decode(), reader.leb128())))

@@ -1,4 +1,4 @@
-//! The bulletin: requests and responses on its wire, blocks, certificates and exports.
+//! The bulletin: requests and responses on its wire, blocks, certificates, exports, and the cuts' files that hold those.
 
 use std::{fs, sync::Arc, sync::LazyLock, time::Duration};
 
@@ -6,6 +6,7 @@ use bulletin::{AdmitAll, Cluster, Config, Replica, ReplicaInfo, ReplicaKey, Writ
 
 use crate::fixtures::{RUNTIME, scratch, tagged};
 
+const CUT: &[u8] = b"custody-cut-v1\n\0";
 const ENTRIES: [&str; 3] = ["one", "two", "three"];
 
 static CLUSTER: LazyLock<Cluster> = LazyLock::new(|| cluster(|index| format!("host:{}", index + 1)));
@@ -47,7 +48,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
     });
     let export = fs::read(file).unwrap();
     let frames = fuzzing::frames(&export[64..]).into_iter().map(|frame| tagged(1, frame));
-    frames.chain([tagged(0, &export)]).collect()
+    frames.chain([tagged(0, &export), tagged(2, &cut_file(&export))]).collect()
+}
+
+/// Its cut is all zeros, and has no replicas and no signatures.
+fn cut_file(export: &[u8]) -> Vec<u8> {
+    [CUT, &40_u32.to_be_bytes(), &[0; 40], &[1], &(export.len() as u64).to_be_bytes(), export].concat()
 }
 
 pub fn run(input: &[u8]) {
@@ -59,6 +65,13 @@ pub fn run(input: &[u8]) {
             }
         }
         [1, bytes @ ..] => fuzzing::parse(&CLUSTER, bytes),
+        [2, bytes @ ..] => {
+            let file = tempfile::NamedTempFile::new_in(scratch()).unwrap();
+            fs::write(&file, bytes).unwrap();
+            if let Ok(signed) = follower::cut::read(file.path()) {
+                assert!(bytes[CUT.len() + 4..].starts_with(&signed.to_bytes()), "a cut has two encodings");
+            }
+        }
         _ => {}
     }
 }
