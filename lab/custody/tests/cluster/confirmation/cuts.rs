@@ -165,13 +165,15 @@ async fn two_of_four_replicas_are_destroyed_and_then_all_four() -> Result<()> {
 async fn the_dead_replicas_return_and_go_on_with_the_old_volume() -> Result<()> {
     let (devnet, clients) = under_load(0).await?;
     let unaware = [&FOUNDING[..], &["g2", "s4"]].concat();
-    devnet.kill_together(&names(&unaware))?;
-    Stops::of(&devnet, &OLD[..3])?.cut(&devnet, &SPARE, &OLD[..3])?;
-    devnet.start_together(&names(&SPARE))?;
     copy_genesis(&devnet, "unaware")?;
     for node in &unaware {
         start_beside(&devnet, node, "../unaware").await?;
+        devnet.await_ready(node).await?;
     }
+    unaware.iter().try_for_each(|node| devnet.pause(node))?;
+    Stops::of(&devnet, &OLD[..3])?.cut(&devnet, &SPARE, &OLD[..3])?;
+    devnet.start_together(&names(&SPARE))?;
+    unaware.iter().try_for_each(|node| devnet.resume(node))?;
     let last_kept = cut::read(&devnet.dir().join("cut-1"))?.cut.position;
     await_metric(&devnet, "s4", "follower_position", last_kept.0 as f64 + 20.0).await?;
     await_alarm(&devnet, 1, "unconfirmed", "It takes 3 of 4 signers.").await?;
