@@ -15,7 +15,17 @@ pub(crate) struct Drafts {
 
 impl Drafts {
     pub fn beside(output: &Path) -> Result<Self, Error> {
-        let folder = service::folder_of(output).join(format!("drafts-{:016x}", rand::random::<u64>()));
+        Self::numbered(output, rand::random())
+    }
+
+    /// The folder of the node with this key, which thus leaves no more than one behind however often it is killed.
+    pub fn of_node(output: &Path, key: &[u8; 32]) -> Result<Self, Error> {
+        Self::numbered(output, u64::from_be_bytes(*key.first_chunk().expect("a key is longer")))
+    }
+
+    fn numbered(output: &Path, number: u64) -> Result<Self, Error> {
+        let folder = service::folder_of(output).join(format!("drafts-{number:016x}"));
+        let _left_behind = fs::remove_dir_all(&folder);
         fs::create_dir(&folder).map_err(|error| Error::file(output, error))?;
         Ok(Self { folder, output: output.into() })
     }

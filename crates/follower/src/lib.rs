@@ -13,6 +13,7 @@
 pub mod anchor;
 mod archive;
 pub mod audit;
+pub mod bound;
 mod config;
 pub mod cut;
 mod dissent;

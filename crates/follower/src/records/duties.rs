@@ -5,17 +5,20 @@ use std::{convert::Infallible, fs, io::Write, ops::RangeInclusive, thread, time:
 use bulletin::{Hash, Record};
 use federation::{RULES, Volume};
 use futures::future::{join, join_all, pending};
+use service::Backoff;
 use tokio::{
     sync::{mpsc, watch},
     time::{sleep, timeout},
 };
 
 use super::{Batch, Records, Segment, create_file};
-use crate::{Error, Federation, Progress, anchor::Anchor, reader::Sight, snapshots::blocking};
+use crate::{Error, Federation, Progress, anchor::Anchor, bound::Alarm, reader::Sight, snapshots::blocking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A replay stores many certificates, and to show a newer one opens new connections.
 const SHOW_ONE_FOR: Duration = Duration::from_secs(1);
+/// Between looks for old volumes. While one is not archived, each look asks every replica.
+const ASK_IF_ARCHIVED: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(16) };
 const QUEUED_RECORDS: usize = 4;
 /// A gap is filled from its end, so that each piece can be checked against the block after it.
 const PIECE_BLOCKS: u64 = 4_096;
@@ -71,7 +74,42 @@ fn stream(records: Records, volume: u64, from: u64) -> mpsc::Receiver<Record> {
     receiver
 }
 
-/// Keeps all of the last two volumes and nothing older. Nothing waits for this, so a failure only warns.
+/// Drops the records of all but the last two volumes, once they are archived. Till then they may be the only copy that
+/// outlasts the replicas.
+pub(crate) async fn drop_archived(
+    federation: Federation,
+    records: Records,
+    progress: Progress,
+) -> Infallible {
+    let (alarm, mut pause) = (Alarm::default(), ASK_IF_ARCHIVED.first);
+    loop {
+        let outcome = drop_old(&federation, &records, &progress).await;
+        alarm.follow(&outcome);
+        pause = if outcome.is_ok() { ASK_IF_ARCHIVED.first } else { ASK_IF_ARCHIVED.longest.min(2 * pause) };
+        sleep(pause).await;
+    }
+}
+
+async fn drop_old(federation: &Federation, records: &Records, progress: &Progress) -> Result<(), String> {
+    let (volumes, failed) = (federation.volumes(), |error: Error| error.to_string());
+    let [old @ .., _, newest] = &volumes[..] else { return Ok(()) };
+    // Till then the anchor may lie in an old volume.
+    if !progress.is_caught_up() || !records.newest.lock().contains_key(&newest.number) {
+        return Ok(());
+    }
+    for number in records.volumes().map_err(failed)? {
+        let Some(volume) = old.get(number as usize) else { break };
+        if !federation.is_archived(volume).await.map_err(failed)? {
+            return Err(format!("volume {number} is not archived"));
+        }
+        let folder = records.volume_folder(number);
+        let delete = move || fs::remove_dir_all(&folder).map_err(|error| Error::file(folder, error));
+        blocking(delete).await.map_err(failed)?;
+    }
+    Ok(())
+}
+
+/// Keeps all of the last two volumes. Nothing waits for this, so a failure only warns.
 pub(crate) async fn keep_whole(federation: Federation, records: Records, progress: Progress) -> Infallible {
     loop {
         let volume = federation.volume();
@@ -105,10 +143,6 @@ async fn tend(
     }
     let first_kept = newest.number.saturating_sub(1);
     records.newest.lock().retain(|number, _| *number >= first_kept);
-    for old in records.volumes()?.into_iter().filter(|number| *number < first_kept) {
-        let folder = records.volume_folder(old);
-        blocking(move || fs::remove_dir_all(&folder).map_err(|error| Error::file(folder, error))).await?;
-    }
     let volumes = federation.volumes();
     // What came before these rules, or lies in the operator's archive, is kept there.
     let is_kept = |volume: &&Volume| volume.rules == RULES && federation.archived(volume).is_none();

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 pub use self::batch::Batch;
-pub(crate) use self::duties::{keep_whole, resupply};
+pub(crate) use self::duties::{drop_archived, keep_whole, resupply};
 use crate::{Error, anchor::Anchor};
 
 const FOLDER: &str = "records";

@@ -25,6 +25,9 @@ pub struct Health {
     /// The names of the replicas of its volume that it has no link to.
     #[serde(default)]
     pub unlinked: Vec<String>,
+    /// Whether it cannot keep its disk within its limit.
+    #[serde(default)]
+    pub is_disk_unbounded: bool,
     /// What it has of the finished volumes.
     #[serde(flatten)]
     pub holdings: Holdings,
@@ -92,6 +95,7 @@ impl Admission for Hook {
             next_release: crate::next_release(),
             clock_ms: Some(service::now_ms()),
             unlinked: self.stock.status.wait().unlinked(),
+            is_disk_unbounded: self.stock.alarm.reason().is_some(),
             holdings: self.stock.holdings(),
         };
         serde_json::to_vec(&health).expect("it is plain data")

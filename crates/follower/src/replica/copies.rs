@@ -3,7 +3,15 @@
 //!
 //! Each of today's replicas signs what it has as its [`Holdings`]. Silence proves nothing, and nor does the word of f liars.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::OnceLock, time::Duration};
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use bulletin::{Cluster, ReplicaInfo, Status};
 use futures::future::join_all;
@@ -11,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::sleep};
 
 use super::Health;
-use crate::Federation;
+use crate::{Federation, bound::Alarm};
 
 /// How often a replica that lacks a volume asks the others about it.
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -19,8 +27,11 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 /// What one replica has of the finished volumes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
-    /// Its operator has pruned all before this one.
+    /// It has pruned all before this one.
     pub first_kept: u64,
+    /// It has found all before this one archived.
+    #[serde(default)]
+    pub archived: u64,
     /// Those that are on its disk up to their last block, with a certificate for that.
     pub whole: BTreeSet<u64>,
 }
@@ -46,16 +57,22 @@ pub(super) struct Stock {
     kept: watch::Receiver<Vec<bulletin::Volume>>,
     /// It must be set as soon as the replica has started.
     pub status: OnceLock<Status>,
+    pub archived: AtomicU64,
+    pub alarm: Alarm,
 }
 
 impl Stock {
     pub fn new(kept: watch::Receiver<Vec<bulletin::Volume>>) -> Self {
-        Self { kept, status: OnceLock::new() }
+        Self { kept, status: OnceLock::new(), archived: 0.into(), alarm: Alarm::default() }
     }
 
     pub fn holdings(&self) -> Holdings {
         let first_kept = self.kept.borrow().first().map_or(0, |volume| volume.number);
-        Holdings { first_kept, whole: self.status.wait().whole_volumes().split_off(&first_kept) }
+        Holdings {
+            first_kept,
+            archived: self.archived.load(Ordering::Relaxed),
+            whole: self.status.wait().whole_volumes().split_off(&first_kept),
+        }
     }
 }
 
@@ -69,7 +86,7 @@ pub struct Census {
 
 impl Census {
     /// Asks all of today's replicas, but for the one with the asker's key.
-    pub(super) async fn take(federation: &Federation, asker: Option<&[u8; 32]>) -> Self {
+    pub(crate) async fn take(federation: &Federation, asker: Option<&[u8; 32]>) -> Self {
         let cluster = federation.cluster();
         let others = cluster.replicas.iter().filter(|replica| Some(&replica.key) != asker);
         let answers = join_all(others.map(|replica| Holdings::of(&cluster, replica))).await;
@@ -81,14 +98,19 @@ impl Census {
     }
 
     /// Whether an honest replica has pruned the volume, which shows that an archive has held all of it.
-    pub(super) fn is_archived(&self, volume: u64) -> bool {
+    pub(super) fn is_pruned(&self, volume: u64) -> bool {
         self.count(|it| volume < it.first_kept) > self.max_faulty
+    }
+
+    /// Whether an honest replica has found all of the volume in an archive.
+    pub(crate) fn is_archived(&self, volume: u64) -> bool {
+        self.count(|it| volume < it.archived.max(it.first_kept)) > self.max_faulty
     }
 
     /// Whether the next disk to be replaced could hold the last copy of the volume, unless the asker has one. It cannot if every
     /// replica says that it has none, whether or not they remember pruning it.
     fn needs_a_copy(&self, volume: u64) -> bool {
-        !self.is_archived(volume) && self.count(|it| !it.whole.contains(&volume)) < self.answers.len()
+        !self.is_pruned(volume) && self.count(|it| !it.whole.contains(&volume)) < self.answers.len()
     }
 
     /// Whether all but f of the replicas have the volume, or have pruned it. Those that have been removed may then go.
@@ -111,7 +133,7 @@ pub(super) async fn keep_excusing(
             excused.send_replace(archived.clone());
         } else {
             let census = Census::take(federation, Some(key)).await;
-            archived.extend(lacking.iter().filter(|volume| census.is_archived(**volume)));
+            archived.extend(lacking.iter().filter(|volume| census.is_pruned(**volume)));
             let is_awaited = |volume: &u64| !archived.contains(volume) && census.needs_a_copy(*volume);
             let (volumes, others): (Vec<_>, Vec<_>) = lacking.into_iter().partition(is_awaited);
             excused.send_replace(others.into_iter().chain(archived.iter().copied()).collect());
@@ -131,11 +153,15 @@ pub(super) async fn keep_excusing(
 mod tests {
     use super::*;
 
-    /// Of volume 0, each replica says that it is `w`hole, `p`runed or `l`acking, or is `s`ilent.
+    /// Of volume 0, each replica says that it is `w`hole, `a`rchived, `p`runed or `l`acking, or is `s`ilent.
     fn census(answers: &str) -> Census {
         let answer = |it| {
             let whole = (it == 'w').then_some(0).into_iter().collect();
-            (it != 's').then_some(Holdings { first_kept: (it == 'p').into(), whole })
+            (it != 's').then_some(Holdings {
+                first_kept: (it == 'p').into(),
+                archived: (it == 'a').into(),
+                whole,
+            })
         };
         Census { answers: answers.chars().map(answer).collect(), max_faulty: 1 }
     }
@@ -148,7 +174,13 @@ mod tests {
         for others in ["ppw", "pps", "lll", "pll"] {
             assert!(!census(others).needs_a_copy(0), "{others}");
         }
-        assert!(!census("lllp").is_archived(0));
+        assert!(!census("lllp").is_pruned(0));
+    }
+
+    #[test]
+    fn one_liar_cannot_pass_a_volume_off_as_archived() {
+        assert!(["aaww", "apss"].iter().all(|all| census(all).is_archived(0)));
+        assert!(!["awww", "psss"].iter().any(|all| census(all).is_archived(0)));
     }
 
     #[test]

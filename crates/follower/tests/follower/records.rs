@@ -46,7 +46,11 @@ async fn a_signer_that_starts_from_a_snapshot_fetches_the_last_two_volumes_and_k
     let has = |volume, blocks: u64| heights(&site, volume).starts_with(&Vec::from_iter(1..=blocks));
     eventually(|| has(0, first.position().0) && has(1, signed.position.since(first.position()) + 1)).await;
     let second = site.amend(|_| ()).await;
-    eventually(|| heights(&site, 0).is_empty() && has(2, 1)).await;
+    // It looks for old volumes once in ten blocks.
+    eventually(|| has(2, 40)).await;
+    assert!(has(0, first.position().0), "a volume was dropped that no archive holds");
+    site.afresh().archive(0).await.unwrap();
+    eventually(|| heights(&site, 0).is_empty()).await;
     assert!(has(1, second.position().since(first.position())));
 }
 
