@@ -76,6 +76,12 @@ impl Header {
         *self.hash().0.first_chunk().expect("a name is shorter than a hash")
     }
 
+    /// Whether the way back to sheet `target`, from any sheet to come, may lead through the sheet with this number.
+    pub fn leads_to(number: u64, target: u64) -> bool {
+        let passed_over = STRIDES.iter().find(|stride| !number.is_multiple_of(**stride));
+        target <= number && passed_over.is_none_or(|stride| number - number % stride < target)
+    }
+
     /// The number of the next sheet on the shortest way back to sheet `target`, unless this is it.
     pub fn toward(&self, target: u64) -> Option<u64> {
         let before = self.number.checked_sub(1)?;

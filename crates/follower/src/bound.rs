@@ -99,9 +99,9 @@ impl Alarm {
         }
     }
 
-    /// The reason, while it is raised.
-    pub fn reason(&self) -> Option<String> {
-        self.0.lock().clone()
+    /// Whether the last outcome was a failure.
+    pub fn is_raised(&self) -> bool {
+        self.0.lock().is_some()
     }
 }
 

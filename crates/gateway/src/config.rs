@@ -12,6 +12,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Holds the index. Losing it costs only the time to replay the log.
     pub data_dir: PathBuf,
+    // It is unset because the gateway then answers for the whole past, at about 2 GB a day with 50 withdrawals a second. Set it
+    // if the disk cannot take that (journal/62-bounded-disks.md).
+    /// With this, it drops the oldest archived volumes from its index to keep `data_dir` within the limit.
+    pub disk_limit_mb: Option<follower::bound::Limit>,
     /// How many withdrawals may be on their way to the log, unless it carries fewer in a second. Further ones queue, fairly by account.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
@@ -34,6 +38,7 @@ impl Config {
         Self {
             listen,
             data_dir: data_dir.into(),
+            disk_limit_mb: None,
             max_in_flight: default_max_in_flight(),
             max_connections: default_max_connections(),
             idle_timeout_ms: default_idle_timeout_ms(),

@@ -61,6 +61,7 @@ impl Indexer {
         let Update { state, events, caught_up, confirmed, .. } = update;
         let (position, time) = (state.position(), state.now());
         self.index.take(update)?;
+        self.index.begin_at(*self.gateway.wanted_start.lock())?;
         let is_level = position == self.index.position();
         // On a log that stands still, it is chance whether the present is proven before the last block gets here.
         let started = self.gateway.view().started

@@ -28,6 +28,7 @@ mod node;
 mod places;
 mod present;
 mod problem;
+mod pruner;
 mod replicas;
 mod shared;
 mod submit;

@@ -10,7 +10,8 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, present::Present,
-    replicas::ReplicaWatch, shared::Gateway, view::View, waiters::Waiters, waits::WaitHistory,
+    pruner::Pruner, replicas::ReplicaWatch, shared::Gateway, view::View, waiters::Waiters,
+    waits::WaitHistory,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -57,7 +58,15 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         present: Present::default(),
         replica_watch: ReplicaWatch::new(federation.clone()),
         waits,
+        wanted_start: Mutex::default(),
+        disk_alarm: Default::default(),
     });
+    let prune = |limit| {
+        let (gateway, data_dir) = (Arc::clone(&gateway), data.path().into());
+        let pruner = Pruner { gateway, federation, sweeper: index.sweeper(), data_dir, limit };
+        follower::bound::in_background(async || pruner.run().await)
+    };
+    let _pruning = config.disk_limit_mb.map(prune).transpose()?;
 
     let limits = Limits {
         connections: config.max_connections.get(),

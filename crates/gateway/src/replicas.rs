@@ -116,6 +116,13 @@ impl ReplicaWatch {
         Census { answers: cluster.replicas.iter().map(holdings).collect(), max_faulty: cluster.max_faulty() }
     }
 
+    /// The names of those that say that they cannot keep their disks within their limits.
+    pub fn with_unbounded_disks(&self) -> Vec<String> {
+        let says_so =
+            |card: &&Replica| self.fresh(&card.key, |health| health.is_disk_unbounded) == Some(true);
+        self.federation.volume().replicas.iter().filter(says_so).map(|card| card.name.clone()).collect()
+    }
+
     /// A part of what the replica with this key has just said of its health.
     fn fresh<T>(&self, key: &[u8; 32], part: impl FnOnce(&Health) -> T) -> Option<T> {
         let all = self.health.lock();

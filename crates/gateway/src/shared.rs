@@ -33,6 +33,9 @@ pub(crate) struct Gateway {
     pub present: Present,
     pub replica_watch: ReplicaWatch,
     pub waits: Mutex<WaitHistory>,
+    /// Where the [pruner](crate::pruner) wants the index to begin.
+    pub wanted_start: Mutex<crate::index::Start>,
+    pub disk_alarm: follower::bound::Alarm,
 }
 
 impl Gateway {
@@ -54,7 +57,9 @@ impl Gateway {
         // Polls can show the present while the log stands still, but then nothing is accepted.
         let lags = self.progress.stalled_for().is_some()
             || unconfirmed_for.is_none() && !(is_present && self.is_caught_up());
-        Doubt { lags, unconfirmed_for, cause: self.progress.doubt() }
+        let mut unbounded = self.replica_watch.with_unbounded_disks();
+        unbounded.extend(self.disk_alarm.is_raised().then(|| "this gateway".into()));
+        Doubt { lags, unconfirmed_for, unbounded, cause: self.progress.doubt() }
     }
 
     /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed

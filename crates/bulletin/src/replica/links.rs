@@ -26,8 +26,8 @@ pub(super) async fn watch(mut sender: impl LimitedSender<PublicKey = PublicKey>,
         let linked = sender.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();
         for (peer, looks) in &mut missed {
             let is_linked = linked.iter().any(|key| key.as_ref() == peer.key);
-            // A peer that has just started goes by a log that grows.
-            if is_linked && *looks > 0 {
+            // A peer that starts goes by a log that grows, and one that is gone loses its turns only as views pass.
+            if is_linked != (*looks == 0) {
                 crate::lock(&node.rest).wake();
             }
             *looks = if is_linked { 0 } else { looks.saturating_add(1) };

@@ -95,7 +95,7 @@ impl Admission for Hook {
             next_release: crate::next_release(),
             clock_ms: Some(service::now_ms()),
             unlinked: self.stock.status.wait().unlinked(),
-            is_disk_unbounded: self.stock.alarm.reason().is_some(),
+            is_disk_unbounded: self.stock.alarm.is_raised(),
             holdings: self.stock.holdings(),
         };
         serde_json::to_vec(&health).expect("it is plain data")

@@ -11,6 +11,8 @@ pub(crate) struct Doubt {
     pub lags: bool,
     /// For how long the members have confirmed none of the blocks that it has.
     pub unconfirmed_for: Option<Duration>,
+    /// The nodes that cannot keep their disks within their limits.
+    pub unbounded: Vec<String>,
     /// What its follower has found.
     pub cause: Option<follower::Doubt>,
 }
@@ -36,6 +38,13 @@ impl Doubt {
             }
         }
         Some(text)
+    }
+
+    pub fn disks(&self) -> Option<String> {
+        let names = Some(self.unbounded.join(", ")).filter(|names| !names.is_empty())?;
+        Some(format!(
+            "These cannot archive or prune, so their disks will fill up: {names}. Their logs say why."
+        ))
     }
 
     pub fn forked(&self) -> Option<String> {

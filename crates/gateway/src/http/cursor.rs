@@ -71,21 +71,25 @@ impl Cursor {
         } else if backwards && after > Some(known.end) {
             Err(Fault::CatchingUp.at(view.state.position()))
         } else {
+            // A pruned index has some older items, with gaps between them.
+            let after = after.or(known.start.checked_sub(1).filter(|_| lacks_older && !backwards));
             Ok(Self { known, lacks_older, after, backwards })
         }
     }
 
-    /// In a list of deposits. Those that were held at a bookmark come first. Their keys mean something only with that
-    /// bookmark, so a cursor among them is `BOOKMARK.KEY`.
+    /// In a list of deposits. Those that were held where the index begins come first. Their keys mean something only with
+    /// that beginning, so a cursor among them is `BEGINNING.KEY`.
     pub fn of_deposits(view: &View, after: Option<&str>) -> Result<Self, Problem> {
-        let Some((bookmark, key)) = after.and_then(|text| text.split_once('.')) else {
-            return Self::by_event(view, after, false);
+        let after = match after.map(|text| text.split_once('.')) {
+            None => None,
+            Some(None) => return Self::by_event(view, after, false),
+            Some(Some((theirs, key))) => {
+                theirs.splitn(2, '-').try_for_each(|position| number(view, position).map(drop))?;
+                let key = number(view, key)?;
+                Some((theirs == beginning(view)).then_some(key).ok_or_else(|| view.archived())?)
+            }
         };
-        let (bookmark, key) = (Position(number(view, bookmark)?), number(view, key)?);
-        if bookmark != view.index.start().position {
-            return Err(view.archived());
-        }
-        Ok(Self { after: Some(key), ..Self::by_event(view, None, false)? })
+        Ok(Self { after, ..Self::by_event(view, None, false)? })
     }
 
     /// The page with the first `size` of these items, each of which comes with its key.
@@ -95,13 +99,14 @@ impl Cursor {
         size: usize,
         items: impl Iterator<Item = (u64, T)>,
     ) -> Result<Page<T>, Problem> {
+        let items = items.take_while(|(key, _)| !self.backwards || *key >= self.known.start);
         let (keys, items): (Vec<_>, Vec<_>) = items.take(size).unzip();
         // An empty page would say that the list ends here.
         if self.backwards && self.lacks_older && self.after.is_some() && items.is_empty() {
             return Err(view.archived());
         }
         let next = match keys.get(size - 1) {
-            Some(key) if *key < self.known.start => format!("{}.{key}", view.index.start().position),
+            Some(key) if *key < self.known.start => format!("{}.{key}", beginning(view)),
             Some(key) => key.to_string(),
             None if self.backwards => self.known.start.to_string(),
             None => {
@@ -110,6 +115,12 @@ impl Cursor {
         };
         Ok(view.page(items, next))
     }
+}
+
+/// Where the index begins, after where it once did.
+fn beginning(view: &View) -> String {
+    let start = view.index.start().position;
+    view.index.origin().map_or(start.to_string(), |origin| format!("{origin}-{start}"))
 }
 
 fn number(view: &View, text: &str) -> Result<u64, Problem> {

@@ -76,6 +76,10 @@ impl Reader {
         let after = self.after;
         let is_news = |view: &Arc<View>| Place::end_of(view.state.position()) > after;
         let view = Arc::clone(&*self.views.wait_for(is_news).await.ok()?);
+        // The stream ends if pruning has overtaken it, and its client is told `archived` when it comes back.
+        if after < Place::end_of(view.index.start().position) {
+            return None;
+        }
         let (page, last) = view.read(move |view| read_page(view, after)).await;
         self.after = last;
         Some(page)

@@ -106,7 +106,7 @@ impl Snapshot {
 
     /// The deposits of this list with numbers above `after`.
     pub fn deposits(&self, list: DepositList, after: u64) -> impl Iterator<Item = (u64, DepositRecord)> {
-        self.scan(list.prefix(), Some(list.key(after)), false).map(move |(key, bytes)| {
+        let records = self.scan(list.prefix(), Some(list.key(after)), false).map(move |(key, bytes)| {
             let number = number_in(&key);
             let is_record = matches!(list, DepositList::All);
             (
@@ -117,6 +117,12 @@ impl Snapshot {
                     self.follow(&DepositList::All.key(number))
                 }),
             )
+        });
+        // A sweep may have yet to reach the others.
+        records.filter(|(number, record): &(u64, DepositRecord)| {
+            Place::of_number(*number).position > self.start().position
+                || record.held.is_some()
+                || record.release.is_some_and(|release| release.is_old_place)
         })
     }
 

@@ -44,7 +44,7 @@ const NEAR_FORKS: [&str; 7] = [
 impl World {
     /// Whether every amendment has been carried.
     pub fn has_amended(&self, state: &State) -> bool {
-        state.volume().number >= self.scenario.amendments.len() as u64
+        count_amendments(state) >= self.scenario.amendments.len()
     }
 
     /// Half the time, puts the next amendment, and has it carry the `rotation` that is due. Says whether it did.
@@ -61,7 +61,7 @@ impl World {
         let signature = key.sign_for_amendment(&state.volume().namespace.0, &amendment.digest().0);
         amendment.signatures.push(ReplicaSignature(signature));
         let lead = self.scenario.log_pace * AROUND_BLOCKS;
-        for fault in std::mem::take(&mut self.scenario.amendments[amendment.volume as usize]) {
+        for fault in std::mem::take(&mut self.scenario.amendments[count_amendments(state)]) {
             let delay = self.up_to(2 * lead);
             self.faults.calm_from = self.faults.calm_from.max(self.now + delay);
             self.after(delay, Due::Strike(fault));
