@@ -103,6 +103,13 @@ fn the_first_seeds_with_amendments_keep_every_promise() {
 }
 
 #[test]
+fn ends_by_size_spoil_neither_amendments_nor_cuts() {
+    let scenarios =
+        (0..6).into_par_iter().flat_map(|seed| [Scenario::amendments(seed), Scenario::cuts(seed)]);
+    scenarios.map(Scenario::with_small_volumes).for_each(passes);
+}
+
+#[test]
 fn the_first_seeds_keep_to_the_outflow_limit_and_the_pause() {
     (0..12).into_par_iter().map(Scenario::braked).for_each(passes);
 }

@@ -407,3 +407,25 @@ fn a_tip_that_was_asked_for_before_an_activation_does_not_start_its_grace_window
     let last = world.state.epoch(federation::Epoch(0)).unwrap().last_grace_height.unwrap();
     assert_eq!(last.0, u64::from(world.ledger.chain().height()) + world.state.params().grace_blocks);
 }
+
+#[test]
+fn on_a_slow_ledger_idle_members_report_once_a_sheet_and_still_miss_one_that_goes() {
+    let params = Params { block_interval_ms: 600_000, ..World::unfounded(4, 4, 100).state.params().clone() };
+    let mut world = World::unfounded_with(params, 4, 4, 100).found(100);
+    world.mining = false;
+    world.run_for(ms(40_000));
+    let (entries, identities) =
+        (world.entries, Vec::from_iter(world.net.nodes.iter().map(|it| it.card.identity)));
+    let present = |world: &World| identities.iter().filter(|it| world.state.is_present(it)).count();
+    for _ in 0..240 {
+        world.run_for(ms(1_000));
+        assert_eq!(present(&world), 4);
+        assert!(world.state.now().since(world.state.proof().unwrap().newest.time) < 85_000);
+    }
+    assert_eq!(world.entries - entries, 3 * 4);
+    world.net.kill(3);
+    world.run_for(ms(world.state.params().presence_ms + 6_000));
+    assert_eq!(present(&world), 3);
+    world.run_for(ms(40_000));
+    assert!(world.state.is_idle() && present(&world) == 3, "an absent member keeps the others awake");
+}

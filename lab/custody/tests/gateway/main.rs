@@ -14,6 +14,7 @@ mod outage;
 mod overload;
 mod prices;
 mod proofs;
+mod pruning;
 mod reads;
 mod reorganisation;
 mod reserves;

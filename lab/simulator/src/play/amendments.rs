@@ -2,13 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use federation::{Amendment, Committee, State, governance::Action, volume::ReplicaSignature};
+use federation::{
+    Amendment, Committee, Params, State, Statement, governance::Action, volume::ReplicaSignature,
+};
+use follower::Snapshot;
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{
     scenario::pick,
     time::ms,
-    world::{World, agenda::Due},
+    world::{World, agenda::Due, faults::Place},
 };
 
 /// Faults strike up to this many blocks of the log before or after the custodians' votes are sent.
@@ -41,7 +44,30 @@ const NEAR_FORKS: [&str; 7] = [
     "forks at a volume's third block",
 ];
 
+/// Each of them brings a new replica, which no end by size does.
+fn count_amendments(state: &State) -> usize {
+    state.volumes().zip(state.volumes().skip(1)).filter(|(one, next)| one.replicas != next.replicas).count()
+}
+
 impl World {
+    /// The running signers of a branch sign the snapshot of its last block, if an end by size may wait for that.
+    pub fn sign_checkpoint(&mut self, branch: usize, snapshot: &Snapshot) {
+        let state = &snapshot.state;
+        if !state.is_snapshot_due() || state.params().volume_bytes == Params::default().volume_bytes {
+            return;
+        }
+        let (checkpoint, _) = snapshot.encode();
+        for pid in self.signers.running() {
+            if let Some(member) =
+                self.signers.host_of(pid).filter(|it| it.branch == branch).map(|it| it.member)
+            {
+                let entry =
+                    Statement::Checkpoint(checkpoint).seal(state, &self.people.operators[member].identity);
+                self.post(Place::Member(member), branch, entry);
+            }
+        }
+    }
+
     /// Whether every amendment has been carried.
     pub fn has_amended(&self, state: &State) -> bool {
         count_amendments(state) >= self.scenario.amendments.len()

@@ -122,6 +122,10 @@ impl World {
         if block.state.volume() != before.volume() {
             self.change_volume();
         }
+        self.sign_checkpoint(
+            index,
+            &follower::Snapshot { state: Arc::clone(&block.state), hash: block.hash },
+        );
         for event in &block.record.events {
             self.note_event(index, block.record.position, event);
         }

@@ -6,6 +6,12 @@ use rand_chacha::ChaCha8Rng;
 use super::{Climate, Fault, Scenario, pick};
 
 impl Scenario {
+    /// The same script, in volumes so small that they end by their size every few seconds.
+    pub fn with_small_volumes(mut self) -> Self {
+        self.params.volume_bytes = 40_000;
+        self
+    }
+
     /// The same seed's scenario, with one to four amendments. One seed in three forks the log around the last of them.
     pub fn amendments(seed: u64) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);

@@ -1,0 +1,74 @@
+//! A federation with nothing to do.
+
+use federation::{Params, Statement};
+
+use crate::world::World;
+
+const BLOCK_MS: u64 = 2_500;
+
+impl World {
+    /// On a ledger as slow as Bitcoin. Every member has just reported.
+    fn idle() -> Self {
+        let mut world =
+            Self::funded(Params { block_interval_ms: 600_000, ..Params::default() }, &[150_000; 40]);
+        while !world.state.is_idle() {
+            world.post_reports();
+            world.wait(1_000);
+        }
+        world
+    }
+
+    fn rest(&mut self, ms: u64) {
+        (0..ms / BLOCK_MS).for_each(|_| drop(self.step_by(BLOCK_MS)));
+    }
+
+    fn present(&self) -> usize {
+        self.members.iter().filter(|member| self.state.is_present(&member.card.identity)).count()
+    }
+}
+
+#[test]
+fn rare_blocks_cost_an_idle_federation_no_uptime_and_an_outage_still_does() {
+    let mut world = World::idle();
+    assert_eq!(world.state.idle_block_ms(), Some(BLOCK_MS));
+    let before = world.state.uptime();
+    world.rest(60_000);
+    world.step_by(3_600_000);
+    assert_eq!(world.state.uptime().since(before), 60_000 + 2 * BLOCK_MS);
+    world.vote(world.rotation(0..4));
+    let before = world.state.uptime();
+    world.step_by(3_600_000);
+    assert_eq!((world.state.uptime().since(before), world.state.idle_block_ms()), (1_000, None));
+}
+
+#[test]
+fn members_stay_present_into_the_first_request_and_must_then_report_as_usual() {
+    let mut world = World::idle();
+    world.rest(100_000);
+    world.withdraw(10_000);
+    world.wait(5_000);
+    assert_eq!((world.present(), world.state.idle_block_ms()), (4, None));
+    world.wait(10_000);
+    assert_eq!(world.present(), 0);
+    world.rest(100_000);
+    assert!(world.state.is_idle() && world.present() == 0, "idleness has brought the absent back");
+}
+
+#[test]
+fn silence_ends_in_absence_even_if_nobody_wakes_the_federation() {
+    let mut world = World::idle();
+    world.rest(20 * world.state.params().presence_ms + BLOCK_MS);
+    assert_eq!(world.present(), 0);
+}
+
+#[test]
+fn an_early_report_wakes_it_and_news_of_the_ledger_does_not() {
+    let mut world = World::idle();
+    world.mine();
+    world.report();
+    world.report();
+    assert!(world.state.is_idle());
+    world.say(0, Statement::Report(world.honest_report()));
+    world.step();
+    assert!(!world.state.is_idle());
+}
