@@ -354,6 +354,20 @@ mod tests {
     use crate::RequestId;
 
     #[test]
+    fn no_way_back_leads_through_a_sheet_that_a_gateway_may_drop() {
+        let toward = |number: u64, target| STRIDES.iter().map(|it| (number - 1) / it * it).filter(|it| *it >= target).min();
+        for target in (0..70_000).step_by(997).chain([16, 256, 4_096, 1 << 20]) {
+            for newest in [target + 1, target + 300, 3 << 20, (3 << 20) + 4_321] {
+                let mut number = newest;
+                while number > target {
+                    number = toward(number, target).unwrap();
+                    assert!(Header::leads_to(number, target), "{number} {target}");
+                }
+            }
+        }
+    }
+
+    #[test]
     fn each_mark_is_on_the_page_that_the_outline_gives_and_no_page_is_long() {
         let marks: Vec<_> = (0..5_000u64)
             .map(|it| Mark::new(&Key(Digest::of("", &it).0), RequestId::new(Timestamp(it % 3), [0; 10])))

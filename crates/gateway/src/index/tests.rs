@@ -457,3 +457,34 @@ impl Index {
         }
     }
 }
+
+/// Blocks 1 to 40 have each planned a payout. The index then begins after block 41, which has settled all but the first two.
+#[test]
+fn a_sweep_that_is_cut_short_anywhere_leaves_each_answer_as_it_was_or_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    replay(&mut index);
+    let settled = |block: u64| Event::Settled { transaction: payout(block * PER_BLOCK..(block + 1) * PER_BLOCK), height: Height(1) };
+    add(&mut index, BLOCKS + 1, &Vec::from_iter((2..BLOCKS).map(settled)));
+    add(&mut index, BLOCKS + 2, &[settled(1)]);
+    let (position, all) = (Position(BLOCKS + 1), BLOCKS * PER_BLOCK);
+    let answer = |index: &Index, sequence| {
+        let (snapshot, Request { account, id, .. }) = (index.snapshot(), request(sequence));
+        Some((snapshot.decision(&account, id)?, snapshot.payout(Sequence(sequence))))
+    };
+    let events = |index: &Index| Vec::from_iter(index.snapshot().events(Place::end_of(position)));
+    let before = (Vec::from_iter((0..all).map(|it| answer(&index, it))), events(&index));
+
+    index.begin_at(Start { position, sequence: Sequence(all), ..Start::default() }).unwrap();
+    for key in super::prune::dead_keys(&index.snapshot()) {
+        index.sweeper().delete([key].into_iter()).unwrap();
+        assert!((0..all).all(|it| answer(&index, it).is_none_or(|found| Some(found) == before.0[it as usize])));
+        assert_eq!(events(&index), before.1);
+    }
+    index.sweeper().compact().unwrap();
+    drop(index);
+    let index = Index::open(folder.path()).unwrap();
+    assert_eq!((index.position(), events(&index)), (position + 1, before.1));
+    assert!((0..all).filter(|it| answer(&index, *it).is_some()).eq(0..2 * PER_BLOCK));
+    assert!(index.keyspace.approximate_len() < 30, "{} records are left", index.keyspace.approximate_len());
+}

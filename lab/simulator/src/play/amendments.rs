@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use federation::{
     Amendment, Committee, Params, State, Statement, governance::Action, volume::ReplicaSignature,
 };
-use follower::Snapshot;
+use follower::snapshots::Snapshot;
 use rand::{Rng, seq::SliceRandom};
 
 use crate::{

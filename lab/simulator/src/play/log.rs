@@ -124,7 +124,7 @@ impl World {
         }
         self.sign_checkpoint(
             index,
-            &follower::Snapshot { state: Arc::clone(&block.state), hash: block.hash },
+            &follower::snapshots::Snapshot { state: Arc::clone(&block.state), hash: block.hash },
         );
         for event in &block.record.events {
             self.note_event(index, block.record.position, event);
