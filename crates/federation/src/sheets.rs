@@ -355,7 +355,9 @@ mod tests {
 
     #[test]
     fn no_way_back_leads_through_a_sheet_that_a_gateway_may_drop() {
-        let toward = |number: u64, target| STRIDES.iter().map(|it| (number - 1) / it * it).filter(|it| *it >= target).min();
+        let toward = |number: u64, target| {
+            STRIDES.iter().map(|it| (number - 1) / it * it).filter(|it| *it >= target).min()
+        };
         for target in (0..70_000).step_by(997).chain([16, 256, 4_096, 1 << 20]) {
             for newest in [target + 1, target + 300, 3 << 20, (3 << 20) + 4_321] {
                 let mut number = newest;

@@ -176,7 +176,8 @@ fn a_snapshot_in_mid_handover_goes_on_exactly_as_the_state_does() {
         world.step();
         let open = |bytes: &Vec<u8>| federation::Entry::open(bytes, restored.id()).unwrap();
         let entries: Vec<_> = world.log.last().unwrap().1.iter().map(open).collect();
-        restored.apply(&crate::world::hash_at(world.now), world.now, 0, &entries);
+        let size = federation::volume::size_of(&world.log.last().unwrap().1);
+        restored.apply(&crate::world::hash_at(world.now), world.now, size, &entries);
         assert!(restored.snapshot() == world.state.snapshot());
     }
 }

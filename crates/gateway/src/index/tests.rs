@@ -464,7 +464,10 @@ fn a_sweep_that_is_cut_short_anywhere_leaves_each_answer_as_it_was_or_gone() {
     let folder = tempfile::tempdir().unwrap();
     let mut index = Index::open(folder.path()).unwrap();
     replay(&mut index);
-    let settled = |block: u64| Event::Settled { transaction: payout(block * PER_BLOCK..(block + 1) * PER_BLOCK), height: Height(1) };
+    let settled = |block: u64| Event::Settled {
+        transaction: payout(block * PER_BLOCK..(block + 1) * PER_BLOCK),
+        height: Height(1),
+    };
     add(&mut index, BLOCKS + 1, &Vec::from_iter((2..BLOCKS).map(settled)));
     add(&mut index, BLOCKS + 2, &[settled(1)]);
     let (position, all) = (Position(BLOCKS + 1), BLOCKS * PER_BLOCK);
@@ -478,7 +481,9 @@ fn a_sweep_that_is_cut_short_anywhere_leaves_each_answer_as_it_was_or_gone() {
     index.begin_at(Start { position, sequence: Sequence(all), ..Start::default() }).unwrap();
     for key in super::prune::dead_keys(&index.snapshot()) {
         index.sweeper().delete([key].into_iter()).unwrap();
-        assert!((0..all).all(|it| answer(&index, it).is_none_or(|found| Some(found) == before.0[it as usize])));
+        assert!(
+            (0..all).all(|it| answer(&index, it).is_none_or(|found| Some(found) == before.0[it as usize]))
+        );
         assert_eq!(events(&index), before.1);
     }
     index.sweeper().compact().unwrap();

@@ -413,7 +413,8 @@ fn on_a_slow_ledger_idle_members_report_once_a_sheet_and_still_miss_one_that_goe
     let params = Params { block_interval_ms: 600_000, ..World::unfounded(4, 4, 100).state.params().clone() };
     let mut world = World::unfounded_with(params, 4, 4, 100).found(100);
     world.mining = false;
-    world.run_for(ms(40_000));
+    // The heartbeat that was under way comes before the first sheet.
+    world.run_for(ms(130_000));
     let (entries, identities) =
         (world.entries, Vec::from_iter(world.net.nodes.iter().map(|it| it.card.identity)));
     let present = |world: &World| identities.iter().filter(|it| world.state.is_present(it)).count();

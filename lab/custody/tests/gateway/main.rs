@@ -8,6 +8,7 @@ mod bookmark;
 mod books;
 mod cursors;
 mod dust;
+mod idle;
 mod liars;
 mod liquidity;
 mod outage;

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use bitcoin::TxOut;
-use federation::{Amount, Position, governance::Action};
+use federation::{Amount, Position, governance::Action, proof::Proof, sheets::Fate};
 use harness::{Devnet, Options, Recorder, load::Profile};
 
 use crate::{
@@ -61,6 +61,8 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
     let held = state.held_deposits().next().expect("there is one").deposit.outpoint;
     let (paid, unsent) = (bank.request(0, 10_000), bank.request(0, 10_000));
     let accepted = bank.ask(1, &paid).await?;
+    let opening = bank.sign(0, id_at(service::now_ms()), &gateway::api::AccountName(account), 0);
+    let opened = bank.ask(1, &opening).await?;
     let old = recorder.catch_up().await?.volume().number;
     let load = recorder.load(Profile { rate: 40.0, ..Profile::default() }).await?;
 
@@ -110,6 +112,16 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
         eventually(list, async || is_archived(list).await).await?;
     }
     assert_eq!(bank.ask(0, &paid).await?, accepted);
+    // The second start comes after the sweep for the first.
+    await_pruned_index(&bank, await_pruned_index(&bank, opened.position).await?).await?;
+    assert_eq!(bank.ask(1, &opening).await?, opened);
+    let proof = eventually("a proof", async || bank.gateways[1].proof(Some(&opening)).await.ok()).await?;
+    let request = opening.request(bitcoin::Network::Regtest).expect("it is of this network");
+    let fate = Proof::from_bytes(&proof.proof)?.fate(&*devnet.federation().genesis, &request)?;
+    assert_eq!(fate, Fate::Accepted(opened.sequence, opened.fee));
+    let statement = format!("accounts/{account}/statement");
+    let adds_up = async || get(&bank, "g2", &statement).await.ok()?["history_after"].as_u64();
+    assert!(eventually("a statement", adds_up).await? > opened.position.0);
     let first_deposit = async |status: &str| {
         let first = get(&bank, "g2", &format!("deposits?txid={}", held.txid)).await.ok()?["items"][0].take();
         (first["status"] == status).then_some(())

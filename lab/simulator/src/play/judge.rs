@@ -284,7 +284,7 @@ impl World {
             let LogBlock { position, entries, .. } = &block.record;
             // The auditor only counts and measures the bytes.
             let mut bytes = vec![Vec::new(); entries.len()];
-            let unexplained = block.size - federation::volume::size_of(&bytes);
+            let unexplained = block.size.saturating_sub(federation::volume::size_of(&bytes));
             bytes.extend(unexplained.checked_sub(12).map(|length| vec![0; length as usize]));
             let (height, timestamp_ms) = (position.0, block.timestamp.0);
             let ordered = bulletin::Block {
