@@ -114,6 +114,11 @@ fn the_first_seeds_keep_to_the_outflow_limit_and_the_pause() {
     (0..12).into_par_iter().map(Scenario::braked).for_each(passes);
 }
 
+#[test]
+fn the_first_seeds_with_numbered_addresses_keep_every_promise() {
+    (0..16).into_par_iter().map(|seed| Scenario::draw(seed).with_addresses()).for_each(passes);
+}
+
 /// These needed fees to fall, for an undone transaction that could get no child.
 #[test]
 fn no_seed_needs_fees_lowered_for_an_orphan() {

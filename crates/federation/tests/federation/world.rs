@@ -228,7 +228,9 @@ impl World {
         let mut reserve = before.reserve().to_sat();
         for event in events {
             let (income, cost) = match event {
-                Event::Accepted { fee, .. } | Event::Transferred { fee, .. } => (*fee, sats(0)),
+                Event::Accepted { fee, .. }
+                | Event::Transferred { fee, .. }
+                | Event::AddressOpened { fee, .. } => (*fee, sats(0)),
                 Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
                     (deposit.fee, sats(0))
                 }
@@ -401,6 +403,7 @@ impl World {
                 event,
                 Event::Accepted { .. }
                     | Event::Transferred { .. }
+                    | Event::AddressOpened { .. }
                     | Event::Refused { .. }
                     | Event::Deferred { .. }
             )

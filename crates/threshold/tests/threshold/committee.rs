@@ -6,7 +6,7 @@ use secp256k1::schnorr;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use threshold::keygen::{Complaint, Context, Dealing, DealingError, GroupKey, Share};
-use threshold::signing::{self, Answer, SecretNonce, Session};
+use threshold::signing::{self, Answer, Message, SecretNonce, Session};
 use threshold::{MemberIndex, Secret};
 
 /// The members of a ceremony that has not started.
@@ -66,7 +66,7 @@ pub struct Signers {
 }
 
 impl Signers {
-    pub fn start(&mut self, messages: &[[u8; 32]]) -> (Session, Vec<Vec<SecretNonce>>) {
+    pub fn start(&mut self, messages: &[impl Into<Message> + Copy]) -> (Session, Vec<Vec<SecretNonce>>) {
         let (secret, public) = (self.shares.iter())
             .map(|share| {
                 let (secret, public) = signing::nonces(messages.len(), &mut self.rng);
@@ -79,7 +79,7 @@ impl Signers {
     /// Runs a whole session, in which `change` may replace answers.
     pub fn sign_with(
         &mut self,
-        messages: &[[u8; 32]],
+        messages: &[impl Into<Message> + Copy],
         change: impl Fn(MemberIndex, Answer) -> Answer,
     ) -> Result<Vec<schnorr::Signature>, signing::Error> {
         let (mut session, nonces) = self.start(messages);

@@ -3,6 +3,7 @@
 mod committee;
 mod escrows;
 mod keygen_attacks;
+mod offsets;
 mod properties;
 mod second_auditor;
 mod signing_attacks;

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use clap::builder::ArgPredicate;
 use harness::{
     Devnet, Options, Role,
     bench::handover::{Plan, Report, replicas_traffic},
@@ -30,6 +31,7 @@ use cli::print::Format;
     mut_arg("gateways", |arg| arg.default_value("2").default_value_if("places", "providers", "5")),
     mut_arg("coins", |arg| arg.default_value("40000")),
     mut_arg("depositors", |arg| arg.default_value("2000000")),
+    mut_arg("addresses", |arg| arg.default_value("2000").default_value_if("balances_file", ArgPredicate::IsPresent, "0").default_value_if("depositors", "0", "0")),
     mut_arg("spares", |arg| arg.help("Further signers, in no committee yet. There are at least as many as --replace needs")),
 )]
 pub struct Args {
@@ -71,6 +73,12 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
     let binary = std::env::current_exe()?;
     let needed = if plan.steady.is_some() { 0 } else { plan.replace.min(options.signers) };
     let (spares, regions) = (options.spares.max(needed), options.regions || plan.shape.has_regions());
+    // Signers watch, and keep a table for, an address for every other depositor. Opening all of them would take minutes.
+    let step = format!(
+        "address_step={}",
+        (options.depositors / 2).max(options.addresses.into()).clamp(256, 1 << 25)
+    );
+    let options = &Options { set: [&[step], &options.set[..]].concat(), ..options.clone() };
     let devnet = match attach {
         Some(dir) => open(dir)?,
         None => Devnet::scratch(

@@ -1,5 +1,6 @@
 //! `custody bench`: measurements that anyone can repeat.
 
+mod addresses;
 mod decade;
 mod handover;
 mod ledger;
@@ -14,6 +15,8 @@ pub enum Command {
     Handover(Box<handover::Args>),
     /// Measure the CPU time of key generation and signing, playing all roles on one thread.
     Signing(signing::Args),
+    /// Measure what it costs a signer to watch millions of deposit addresses.
+    Addresses(addresses::Args),
     /// Measure how fast the stand-in ledger takes a sweep, and how long payouts wait meanwhile.
     Ledger(ledger::Args),
     /// Measure how the vault pays on slow and hostile ledgers, in virtual time.
@@ -27,6 +30,7 @@ pub enum Command {
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Handover(args) => handover::run(*args),
+        Command::Addresses(args) => addresses::run(args),
         Command::Signing(args) => signing::run(args),
         Command::Recovery(args) => recovery::run(*args),
         Command::Decade(args) => decade::run(*args),

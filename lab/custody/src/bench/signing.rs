@@ -24,6 +24,9 @@ pub struct Args {
     /// Signatures to make, rounded up to whole requests. Each request goes to a new set of signers.
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
     signatures: u32,
+    /// Sign for coins at random ones of this many numbered addresses.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    addresses: u32,
     #[command(flatten)]
     format: Format,
 }
@@ -43,7 +46,7 @@ struct Report {
     keygen_cpu_ms_per_member: f64,
 }
 
-pub fn run(Args { signers, threshold, batch, signatures, format }: Args) -> anyhow::Result<()> {
+pub fn run(Args { signers, threshold, batch, signatures, addresses, format }: Args) -> anyhow::Result<()> {
     let threshold = threshold.unwrap_or(signers * 2 / 3 + 1);
     if threshold > signers {
         clap::Error::raw(ErrorKind::ValueValidation, "--threshold cannot exceed --signers\n").exit();
@@ -52,7 +55,7 @@ pub fn run(Args { signers, threshold, batch, signatures, format }: Args) -> anyh
     let mut cost = Cost::default();
     let requests = signatures.div_ceil(batch);
     for _ in 0..requests {
-        committee.sign(batch as usize, &mut cost)?;
+        committee.sign_at(addresses, batch as usize, &mut cost)?;
     }
 
     let signatures = requests.saturating_mul(batch);

@@ -1,5 +1,6 @@
 //! What `custody bench` measures, one module for each of its commands.
 
+pub mod addresses;
 pub mod decade;
 pub mod handover;
 pub mod ledger;

@@ -9,7 +9,7 @@ use cpu_time::ThreadTime;
 use rand::seq::SliceRandom;
 use rand::thread_rng;
 use threshold::keygen::{Context, Dealing, GroupKey, Share};
-use threshold::signing::{self, Session};
+use threshold::signing::{self, Message, Session};
 use threshold::{MemberIndex, Secret};
 
 /// Each member's own copy of the key, and its share.
@@ -51,9 +51,16 @@ impl Committee {
 
     /// Has a random t members sign a batch of random messages.
     pub fn sign(&self, batch: usize, cost: &mut Cost) -> Result<()> {
+        self.sign_at(0, batch, cost)
+    }
+
+    /// The same, for coins at random ones of this many numbered addresses.
+    pub fn sign_at(&self, addresses: u32, batch: usize, cost: &mut Cost) -> Result<()> {
+        let number = || rand::random::<u32>().checked_rem(addresses).map_or(0, |index| index + 1);
         let key = &self.0[0].0;
         let signers: Vec<_> = self.0.choose_multiple(&mut thread_rng(), key.threshold().into()).collect();
-        let messages: Vec<[u8; 32]> = (0..batch).map(|_| rand::random()).collect();
+        let messages: Vec<_> =
+            (0..batch).map(|_| Message { digest: rand::random(), offset: number() }).collect();
         let salt = Secret::generate(&mut thread_rng());
         let mut clock = Laps(ThreadTime::now());
 

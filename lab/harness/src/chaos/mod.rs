@@ -210,7 +210,7 @@ fn with_defaults(options: &Options, plan: &Plan) -> Options {
     let snapshots = format!("snapshot_interval={}", (options.depositors / 400).max(500));
     Options {
         spares: options.spares.max(plan.replace.min(options.signers)),
-        set: [&[snapshots], &options.set[..]].concat(),
+        set: [&[snapshots, format!("address_step={}", options.addresses.max(8))], &options.set[..]].concat(),
         ..options.clone()
     }
     .priced()
@@ -224,7 +224,10 @@ impl World {
         let profile = Profile { rate: plan.rate.into(), seed: plan.seed, ..Profile::default() };
         // Where fees jump, only the clients of one profile may be outpriced.
         let pay_any_price = plan.profile.is_hostile_ledger() && plan.profile != FaultProfile::Priced;
-        let load = self.recorder.load_with(profile, Habits { pay_any_price, ..Habits::default() }).await?;
+        let load = self
+            .recorder
+            .load_with(profile, Habits { pay_any_price, stray: true, ..Habits::default() })
+            .await?;
         tokio::time::sleep(WARM_UP).await;
         for old in (0..plan.handovers.into()).map(Epoch) {
             Handover::run(self, old, script.handover(), plan).await?;

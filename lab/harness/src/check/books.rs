@@ -67,7 +67,7 @@ pub(crate) fn books(history: &History) -> Vec<Books> {
             }
             Event::Accepted { request, fee, .. } => (-sats(request.amount) - sats(*fee), sats(*fee)),
             Event::Disbursed { amount, .. } => (sats(*amount), -sats(*amount)),
-            Event::Transferred { fee, .. } => (-sats(*fee), sats(*fee)),
+            Event::Transferred { fee, .. } | Event::AddressOpened { fee, .. } => (-sats(*fee), sats(*fee)),
             Event::Planned { transaction } => (0, -cost(transaction)),
             Event::CoinLeft { coin, .. } => (0, -sats(coin.amount)),
             _ => (0, 0),

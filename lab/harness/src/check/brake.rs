@@ -135,7 +135,11 @@ impl<'a> Pause<'a> {
                     false => Ok(()),
                 }
             }
-            Event::Accepted { request, .. } | Event::Transferred { request, .. } if self.has_votes() => {
+            Event::Accepted { request, .. }
+            | Event::Transferred { request, .. }
+            | Event::AddressOpened { request, .. }
+                if self.has_votes() =>
+            {
                 Err(format!("request {} is accepted against the votes to pause", request.id))
             }
             Event::Deferred { request, reason: Deferral::Paused } if !self.has_votes() => {

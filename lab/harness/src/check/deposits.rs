@@ -9,8 +9,11 @@ use federation::{
     deposits::{Deposit, HoldReason},
 };
 
-use super::{amendments::Terms, keys::Activation};
-use crate::{History, history::LogBlock};
+use super::{amendments::Terms, keys::Activation, openings::Openings};
+use crate::{
+    History,
+    history::{LogBlock, addresses::OurAddress, ledger::Ledger},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fate {
@@ -61,12 +64,17 @@ struct Log<'a> {
     rewound: HashSet<OutPoint>,
 }
 
-pub(super) fn check(history: &History, terms: &Terms, activations: &[Activation]) -> Vec<String> {
+pub(super) fn check(
+    history: &History,
+    ledger: &Ledger,
+    terms: &Terms,
+    activations: &[Activation],
+) -> Vec<String> {
     let mut found = Vec::new();
     let log = read_log(history, terms, &mut found);
     check_grace_tips(history, terms, activations, &mut found);
     check_depth(history, &mut found);
-    check_chain(history, terms, &log, &mut found);
+    check_chain(history, ledger, terms, &log, &mut found);
     check_listings(history, &log, &mut found);
     found
 }
@@ -274,7 +282,10 @@ fn check_depth(history: &History, found: &mut Vec<String>) {
     }
 }
 
-fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<String>) {
+fn check_chain(history: &History, ledger: &Ledger, terms: &Terms, log: &Log, found: &mut Vec<String>) {
+    let openings = Openings::of(history, terms);
+    let first_heights: HashMap<_, _> =
+        log.rewound.iter().map(|coin| (coin.txid, log.claims[coin].deposit.height)).collect();
     let (mut on_chain, mut lost_heights) = (HashSet::new(), HashSet::new());
     for (&height, &(place, hash)) in &log.settled {
         let Some(block) = history.chain.get(height.0 as usize) else { break };
@@ -288,16 +299,33 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
         }
         for transaction in &block.txdata {
             let txid = transaction.compute_txid();
+            // A transaction that a rewind has taken away is not classified again.
+            let last_watched = first_heights
+                .get(&txid)
+                .map_or(openings.watched_in(&hash), |it| openings.first_watched_at(*it));
+            let claim_to = |vout: usize| log.claims.get(&OutPoint::new(txid, vout as u32));
             // A key that never activated is known only from the log's claim. An early one is watched from proving on.
-            let is_watched = |vout: usize| {
-                let window = log.windows.get(&transaction.output[vout].script_pubkey);
-                log.claims.contains_key(&OutPoint::new(txid, vout as u32))
-                    || window.is_some_and(|window| window.opened < place)
-            };
-            for (vout, owner) in owners(transaction, is_watched) {
+            let watched_number =
+                |vout: usize| match ledger.addresses.get(&transaction.output[vout].script_pubkey) {
+                    Some(OurAddress { group_key, number, .. }) => {
+                        let is_due =
+                            number <= last_watched && log.windows[&group_key.script()].opened < place;
+                        (is_due || claim_to(vout).is_some()).then_some(number)
+                    }
+                    None => claim_to(vout).map(|claim| claim.deposit.number.0),
+                };
+            let by_address = (0..transaction.output.len()).filter_map(|vout| {
+                let number = watched_number(vout).filter(|number| *number > 0)?;
+                let owner = openings.owner(number, claim_to(vout).map_or(place, |claim| claim.place));
+                Some((vout, owner.map_or(Fate::Held(HoldReason::NoMemo), Fate::Credited)))
+            });
+            for (vout, owner) in
+                owners(transaction, |vout| watched_number(vout) == Some(0)).into_iter().chain(by_address)
+            {
                 let (coin, output) = (OutPoint::new(txid, vout as u32), &transaction.output[vout]);
                 let claim = log.claims.get(&coin);
-                let window = log.windows.get(&output.script_pubkey);
+                let address = ledger.addresses.get(&output.script_pubkey);
+                let window = address.and_then(|it| log.windows.get(&it.group_key.script()));
                 if claim.is_none() && log.own.contains(&coin) {
                     continue;
                 }
@@ -313,6 +341,14 @@ fn check_chain(history: &History, terms: &Terms, log: &Log, found: &mut Vec<Stri
                 let due = fate(transaction, output, owner, is_late, terms.at(claim.position).min_deposit);
                 if log.own.contains(&coin) {
                     found.push(format!("our own output {coin} is taken for a deposit"));
+                } else if address.is_some_and(|it| {
+                    it.number != claim.deposit.number.0
+                        || it.number > 0 && openings.owner(it.number, claim.place) != claim.deposit.account
+                }) {
+                    found.push(format!(
+                        "deposit {coin} is taken for a payment to another address: {:?}",
+                        claim.deposit
+                    ));
                 } else if (claim.fate, claim.deposit.amount, claim.deposit.height)
                     != (Some(due), output.value, decided_at)
                 {

@@ -11,6 +11,7 @@ mod deposits;
 mod disbursements;
 mod form;
 mod keys;
+mod openings;
 mod prices;
 mod secrets;
 mod withdrawals;
@@ -75,7 +76,8 @@ pub fn check(history: &History) -> Vec<Violation> {
         ),
         (
             Promise::P3,
-            [deposits::check(history, &terms, &ceremonies), prices::check_deposits(history, &terms)].concat(),
+            [deposits::check(history, &ledger, &terms, &ceremonies), prices::check_deposits(history, &terms)]
+                .concat(),
         ),
         (
             Promise::P4,

@@ -146,7 +146,7 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
     found
 }
 
-/// A transfer goes to the account that was signed for, and is no cheaper than a withdrawal or a deposit.
+/// A transfer or an address goes to the account that was signed for, and is no cheaper than a withdrawal or a deposit.
 pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
     let (mut found, mut credited) = (Vec::new(), HashSet::new());
     for (params, Rates(least, most), event) in events(history, terms) {
@@ -154,6 +154,18 @@ pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
             Event::DepositCredited { deposit } => credited.extend(deposit.account),
             Event::DepositReleased { account, .. } | Event::Disbursed { account, .. } => {
                 credited.insert(*account);
+            }
+            Event::AddressOpened { request, owner, number, fee } => {
+                let [least, most] = [least, most].map(|rate| price(params, rate, request, 0, 0));
+                let most = most.min(request.max_fee.unwrap_or(params.withdrawal_fee));
+                if !(least..=most).contains(fee) {
+                    found.push(format!("address {number} is charged {fee}, not {least} to {most}"));
+                }
+                if request.script.as_bytes() != [&b"\x6a\x23LL\x02"[..], &owner.0].concat()
+                    || request.amount > Amount::ZERO
+                {
+                    found.push(format!("address {number} is not opened as it was signed for"));
+                }
             }
             Event::Transferred { request, to, sequence, fee } => {
                 let opens = credited.insert(*to) && history.opening.balance(to).is_none();

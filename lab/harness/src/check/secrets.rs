@@ -6,7 +6,10 @@ use std::collections::{HashMap, HashSet};
 use federation::{Digest, Event};
 
 use super::keys::Activation;
-use crate::{History, history::ledger::Ledger};
+use crate::{
+    History,
+    history::{key_at, ledger::Ledger},
+};
 
 pub(super) fn check(history: &History, ledger: &Ledger, activations: &[Activation]) -> Vec<String> {
     let mut found = Vec::new();
@@ -52,7 +55,8 @@ pub(super) fn check(history: &History, ledger: &Ledger, activations: &[Activatio
             let (nonce, rest) = signature.as_ref().split_at(32);
             let is_new = signatures.get(nonce).is_none_or(|(_, known)| *known != rest);
             if is_new
-                && plan.signer_key.signed(&Digest(plan.sighashes(input..input + 1)[0]), signature)
+                && key_at(&plan.signer_key, plan.inputs[input].number.0.into())
+                    .signed(&Digest(plan.sighashes(input..input + 1)[0]), signature)
                 && let Some((other, _)) = signatures.insert(nonce, (plan.txid, rest))
             {
                 found.push(format!("signatures in {other} and, on the log, {} share a nonce", plan.txid));

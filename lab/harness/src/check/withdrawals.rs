@@ -16,16 +16,17 @@ type Accepted<'a> = Vec<(&'a Request, u64)>;
 
 pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
     let mut found = Vec::new();
-    let (accepted, transfers) = check_acceptance(history, &mut found);
-    check_answers(history, &accepted, &transfers, &mut found);
+    let [accepted, transfers, openings] = check_acceptance(history, &mut found);
+    check_answers(history, [&accepted, &transfers, &openings], &mut found);
     check_balances(history, &mut found);
     check_payments(history, ledger, &accepted, &mut found);
     found
 }
 
-/// Each was signed by its account, is accepted once, and has the next number. Gives the withdrawals and the transfers.
-fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> (Accepted<'a>, Accepted<'a>) {
-    let (mut withdrawals, mut transfers) = (Vec::new(), Vec::new());
+/// Each was signed by its account, is accepted once, and has the next number. Gives the withdrawals,
+/// the transfers and the openings.
+fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> [Accepted<'a>; 3] {
+    let (mut withdrawals, mut transfers, mut openings) = (Vec::new(), Vec::new(), Vec::new());
     let (mut decided, mut signed) = (HashSet::new(), HashMap::<_, Vec<_>>::new());
     for block in &history.log {
         for entry in &block.entries {
@@ -36,6 +37,7 @@ fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> (Accep
         for event in &block.events {
             let (Event::Accepted { request, .. }
             | Event::Transferred { request, .. }
+            | Event::AddressOpened { request, .. }
             | Event::Refused { request, .. }) = event
             else {
                 continue;
@@ -44,8 +46,11 @@ fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> (Accep
                 found.push(format!("request {} is decided twice", request.id));
             }
             let (kind, sequence, accepted) = match event {
-                Event::Accepted { sequence, .. } => ("withdrawal", sequence, &mut withdrawals),
-                Event::Transferred { sequence, .. } => ("transfer", sequence, &mut transfers),
+                Event::Accepted { sequence, .. } => ("withdrawal", *sequence, &mut withdrawals),
+                Event::Transferred { sequence, .. } => ("transfer", *sequence, &mut transfers),
+                Event::AddressOpened { number, .. } => {
+                    ("opening", Sequence(u64::from(number.0).wrapping_sub(1)), &mut openings)
+                }
                 _ => continue,
             };
             if !signed.get(&request.id).is_some_and(|all| all.contains(&request)) {
@@ -57,20 +62,27 @@ fn check_acceptance<'a>(history: &'a History, found: &mut Vec<String>) -> (Accep
             accepted.push((request, block.time_us));
         }
     }
-    (withdrawals, transfers)
+    [withdrawals, transfers, openings]
 }
 
-fn check_answers(history: &History, withdrawals: &Accepted, transfers: &Accepted, found: &mut Vec<String>) {
-    let all = withdrawals.iter().chain(transfers);
+fn check_answers(
+    history: &History,
+    [withdrawals, transfers, openings]: [&Accepted; 3],
+    found: &mut Vec<String>,
+) {
+    let all = withdrawals.iter().chain(transfers).chain(openings);
     let by_id: HashMap<_, _> = all.map(|(request, _)| ((request.account, request.id), *request)).collect();
     for exchange in &history.exchanges {
         let request = &exchange.request;
-        let accepted = if request.script.is_op_return() { transfers } else { withdrawals };
+        let (accepted, first) = match request.opens() {
+            Some(_) => (openings, 1),
+            None => (if request.script.is_op_return() { transfers } else { withdrawals }, 0),
+        };
         for answer in &exchange.answers {
             let is_true = match answer {
-                Answer::Accepted(sequence) => {
-                    accepted.get(sequence.0 as usize).is_some_and(|(it, _)| *it == request)
-                }
+                Answer::Accepted(sequence) => accepted
+                    .get(sequence.0.wrapping_sub(first) as usize)
+                    .is_some_and(|(it, _)| *it == request),
                 Answer::Refused(_) | Answer::Conflict => {
                     by_id.get(&(request.account, request.id)) != Some(&request)
                 }
@@ -99,7 +111,9 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
             }
             Event::DepositReleased { deposit, account } => (*account, credit_for(deposit), Amount::ZERO),
             Event::Disbursed { account, amount } => (*account, *amount, Amount::ZERO),
-            Event::Accepted { request, fee, .. } => (request.account, Amount::ZERO, request.amount + *fee),
+            Event::Accepted { request, fee, .. } | Event::AddressOpened { request, fee, .. } => {
+                (request.account, Amount::ZERO, request.amount + *fee)
+            }
             Event::Transferred { request, to, fee, .. } => {
                 let changes = changes.entry(*to).or_default();
                 let before = changes.last().map_or_else(|| opening(to), |(_, balance)| *balance);

@@ -17,8 +17,8 @@ use follower::{Follower, Update};
 use futures::future::join_all;
 use tokio::time::timeout;
 
-use super::{Devnet, Node, Role, follow, layout::COINS, money};
-use crate::{eventually, patiently};
+use super::{Devnet, Node, Role, addresses::are_deposits, follow, layout::COINS, money};
+use crate::{eventually, history::key_at, patiently};
 
 /// The faucet's transactions, saved before any is sent: an interrupted funding resends the same ones.
 const TRANSACTIONS: &str = "funding.bin";
@@ -56,6 +56,7 @@ impl Devnet {
         let _some_are_absent =
             timeout(FOUNDERS_PATIENCE, follow::until(&mut follower, "more founders", all_ready)).await;
         let key = state.active().context("no key is active")?.group_key;
+        self.open_addresses(&state).await?;
         for transaction in self.funding_transactions(&coins, key).await? {
             self.submit(&transaction).await?;
         }
@@ -79,9 +80,14 @@ impl Devnet {
                 transactions.push(self.ledger.pay(outputs, false).await?);
             }
         }
+        let mut numbers = (1..=self.addresses()).cycle();
+        let output = |(&value, is_deposit): (&Amount, bool)| {
+            let number = is_deposit.then(|| numbers.next()).flatten();
+            TxOut { value, script_pubkey: number.map_or(key, |number| key_at(&key, number.into())).script() }
+        };
+        let coins: Vec<TxOut> = coins.iter().zip(are_deposits(coins, self.addresses())).map(output).collect();
         for coins in coins.chunks(at_once) {
-            let outputs = coins.iter().map(|&value| TxOut { value, script_pubkey: key.script() });
-            let outputs: Vec<TxOut> = outputs.chain([memo.clone()]).collect();
+            let outputs = [coins, std::slice::from_ref(&memo)].concat();
             transactions.push(self.ledger.pay(&outputs, false).await?);
         }
         service::write_atomically(file, serialize(&transactions))?;

@@ -61,6 +61,9 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     fs::write(dir.join(GENESIS), &genesis)?;
     fs::write(dir.join(BALANCES), balances_bytes)?;
     fs::write(dir.join(COINS), coins.iter().map(|coin| format!("{}\n", coin.to_sat())).collect::<String>())?;
+    if options.addresses > 0 {
+        fs::write(dir.join(super::layout::ADDRESSES), options.addresses.to_string())?;
+    }
     fs::write(dir.join(DEPOSITORS), serde_json::to_vec(&depositors)?)?;
     fs::write(dir.join(CARDS), serde_json::to_vec_pretty(&cards)?)?;
     fs::write(dir.join(REPLICA_CARDS), serde_json::to_vec_pretty(&replica_cards)?)?;

@@ -3,7 +3,7 @@
 //! ```text
 //! devnet.json  genesis.toml  balances.bin      public
 //! cards.json  replicas.json                    for rotations and amendments
-//! coins.txt  depositors.json                   for funding and load
+//! coins.txt  depositors.json  addresses.txt    for funding and load
 //! custodians/s1.key …                          for votes
 //! s1/{config.toml, node.key, passphrase, log, data/} …
 //! ```
@@ -14,6 +14,7 @@ pub(super) const BALANCES: &str = "balances.bin";
 pub(super) const CARDS: &str = "cards.json";
 pub(super) const REPLICA_CARDS: &str = "replicas.json";
 pub(super) const COINS: &str = "coins.txt";
+pub(super) const ADDRESSES: &str = "addresses.txt";
 pub(super) const DEPOSITORS: &str = "depositors.json";
 pub(super) const CUSTODIANS: &str = "custodians";
 

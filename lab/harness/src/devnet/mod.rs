@@ -1,5 +1,6 @@
 //! A federation of real processes in one folder: what `custody devnet` drives, and what tests stand on.
 
+mod addresses;
 mod bundle;
 mod configs;
 mod cut;

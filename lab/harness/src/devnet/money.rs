@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use federation::{Amount, Digest, Key};
 use rand_distr::{Distribution, LogNormal};
 
-use super::Options;
+use super::{Options, Usage, addresses::are_deposits};
 use crate::{BUSY_ACCOUNTS, Depositors};
 
 /// Generated coins come to at least this, so that a small devnet can pay withdrawals for a long time.
@@ -31,8 +31,19 @@ impl Money {
         let vault = total(coins.iter().copied())?;
         let count = if listed.is_none() && vault > Amount::ZERO { options.depositors } else { 0 };
         let depositors = Depositors { seed: Digest(rand::random()), count };
-        let balances = listed
-            .unwrap_or_else(|| generate_balances(&depositors, vault / 100 * (100 - options.reserve_percent)));
+        ensure!(
+            options.addresses == 0 || count > 0,
+            Usage("--addresses needs coins and generated depositors".into())
+        );
+        // What arrives as deposits is owed too. The reserve's memo brings the rest, which must cover the opening balances.
+        let deposits =
+            coins.iter().zip(are_deposits(&coins, options.addresses)).filter(|(_, is_one)| *is_one);
+        let (deposited, share) = (total(deposits.map(|(coin, _)| *coin))?, 100 - options.reserve_percent);
+        let owed = (vault / 100 * share)
+            .checked_sub(deposited)
+            .unwrap_or_default()
+            .max((vault - deposited) / 200 * share);
+        let balances = listed.unwrap_or_else(|| generate_balances(&depositors, owed));
         Ok(Self { coins, balances, depositors })
     }
 }

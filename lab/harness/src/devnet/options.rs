@@ -55,6 +55,9 @@ pub struct Options {
     /// Depositors to generate. They share all the coins but the reserve.
     #[arg(long, value_name = "N", default_value_t = 10_000, value_parser = value_parser!(u64).range(..=100_000_000))]
     pub depositors: u64,
+    /// Numbered deposit addresses to open. With any, half of the coins and of a load's deposits are paid to such addresses.
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "balances_file")]
+    pub addresses: u32,
     /// The reserve's share of the coins, if the depositors are generated.
     #[arg(long, value_name = "PERCENT", default_value_t = 10, conflicts_with = "balances_file", value_parser = value_parser!(u64).range(1..=99))]
     pub reserve_percent: u64,

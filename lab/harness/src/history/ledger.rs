@@ -1,19 +1,16 @@
 //! The ledger's record and chain, indexed.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use bitcoin::{
-    OutPoint, ScriptBuf, TapSighashType, Transaction, TxOut, Txid,
+    OutPoint, TapSighashType, Transaction, TxOut, Txid,
     hashes::Hash,
     secp256k1::{XOnlyPublicKey, schnorr::Signature},
     sighash::{Prevouts, SighashCache},
 };
-use federation::{Event, Height};
+use federation::Height;
 
-use super::History;
+use super::{History, addresses::Addresses};
 
 /// Whether this is 240 sat to BIP 433's pay-to-anchor script.
 pub(crate) fn is_hook(output: &TxOut) -> bool {
@@ -48,17 +45,13 @@ pub(crate) struct Ledger<'a> {
     /// In the order of first appearance.
     pub(crate) transactions: Vec<Seen<'a>>,
     index: HashMap<Txid, usize>,
-    /// The scripts of all activated keys.
-    ours: HashSet<ScriptBuf>,
+    pub(crate) addresses: Addresses,
 }
 
 impl<'a> Ledger<'a> {
     pub(crate) fn of(history: &'a History) -> Self {
-        let activated = history.events().filter_map(|(_, event)| match event {
-            Event::Activated { group_key, .. } => Some(group_key.script()),
-            _ => None,
-        });
-        let mut ledger = Self { transactions: Vec::new(), index: HashMap::new(), ours: activated.collect() };
+        let mut ledger =
+            Self { transactions: Vec::new(), index: HashMap::new(), addresses: Addresses::of(history) };
         // Every member may submit the same transaction, which need not be hashed each time.
         let mut repeats = HashMap::new();
         for (index, submitted) in history.submissions.iter().enumerate() {
@@ -101,14 +94,16 @@ impl<'a> Ledger<'a> {
     }
 
     pub(crate) fn is_ours(&self, output: &TxOut) -> bool {
-        self.ours.contains(&output.script_pubkey)
+        self.addresses.get(&output.script_pubkey).is_some()
     }
 
-    /// What a transaction of ours pays to others, with the outputs' indices. Its hook is no payment.
+    /// What a transaction of ours pays to others or to numbered addresses, with the outputs' indices. Its hook is no payment.
     pub(crate) fn payments(&self, transaction: &'a Transaction) -> impl Iterator<Item = (usize, &'a TxOut)> {
         let hooks = usize::from(transaction.output.last().is_some_and(is_hook));
         let outputs = transaction.output[..transaction.output.len() - hooks].iter();
-        outputs.enumerate().filter(|(_, output)| !self.is_ours(output))
+        outputs
+            .enumerate()
+            .filter(|(_, output)| self.addresses.get(&output.script_pubkey).is_none_or(|it| it.number > 0))
     }
 
     pub(crate) fn is_our_coin(&self, coin: &OutPoint) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! Times are Unix microseconds. The recorder moves the ledger's and the log's onto the clients' clock.
 
+pub(crate) mod addresses;
 pub(crate) mod ledger;
 pub(crate) mod waits;
 
@@ -13,7 +14,10 @@ use federation::{
     Uptime, accounts::Accounts,
 };
 
-pub use self::waits::{ENDLESS, Wait};
+pub use self::{
+    addresses::key_at,
+    waits::{ENDLESS, Wait},
+};
 
 /// What clients sent and got back, the ledger's record and chain, and the log.
 #[derive(Clone)]

@@ -60,7 +60,8 @@ pub(crate) fn of(history: &History, ledger: &Ledger) -> Vec<Wait> {
         }
     }
     let mut waits = Vec::new();
-    for exchange in history.exchanges.iter().filter(|it| it.request.payee().is_none()) {
+    for exchange in history.exchanges.iter().filter(|it| it.request.payee().or(it.request.opens()).is_none())
+    {
         let scheduled_us = exchange.scheduled_us;
         let since =
             |time_us: Option<u64>| time_us.map_or(ENDLESS, |it| it.saturating_sub(scheduled_us) as f64 / 1e3);

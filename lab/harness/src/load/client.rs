@@ -31,6 +31,8 @@ pub struct Habits {
     pub on_503: On503,
     /// Whether they sign for any price, and keep enough in their accounts for the highest. Otherwise they sign a quote.
     pub pay_any_price: bool,
+    /// Where they use numbered addresses, whether they also pay what only looks like one, and withdraw to them.
+    pub stray: bool,
 }
 
 /// Whose client sends a request to the gateways.

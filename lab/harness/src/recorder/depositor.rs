@@ -4,14 +4,15 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bitcoin::{OutPoint, TxOut};
-use federation::{Amount, Key, Request, State, settlement::Memo};
-use gateway::api::SignedRequest;
+use federation::{Amount, Key, Request, Sequence, State, settlement::Memo};
+use gateway::api::{AccountName, SignedRequest};
 use ledger::sim::Sim;
+use threshold::Secret;
 use tokio::sync::watch;
 
 use crate::{
-    Answer,
-    history::Exchange,
+    Answer, Depositors,
+    history::{Exchange, key_at},
     load::{Habits, Order, client::Clients, quoted},
     lock,
 };
@@ -19,6 +20,8 @@ use crate::{
 pub(super) struct Depositor {
     pub(super) clients: Clients,
     pub(super) ledger: Sim,
+    /// Whose first account pays for numbered addresses, if the load uses those.
+    pub(super) openers: Option<Depositors>,
     pub(super) state: watch::Receiver<Arc<State>>,
     pub(super) exchanges: Mutex<Vec<Exchange>>,
     /// How long after its time each scheduled request was signed, and handed to the client.
@@ -29,6 +32,7 @@ impl Depositor {
     pub(super) async fn carry_out(self: Arc<Self>, scheduled_us: u64, order: Order, habits: Habits) {
         match order {
             Order::Withdraw { request, pen, repeat } => {
+                let request = if habits.stray { self.perhaps_to_an_address(request) } else { request };
                 let request = match habits.pay_any_price {
                     true => Request { max_fee: Some(Amount::MAX_MONEY), ..request },
                     false => quoted(request, &self.state.borrow()),
@@ -39,10 +43,37 @@ impl Depositor {
                 self.withdraw(request, &signed, scheduled_us, repeat, habits).await;
             }
             Order::Deposit { account, amount, stale } => {
+                if let Some(openers) = self.openers.filter(|_| amount.to_sat() % 2 == 0) {
+                    return self.open_and_pay(&openers.secret(0), account, amount, stale, habits).await;
+                }
                 // The checker reads deposits off the chain, so one that fails here is simply not one.
                 let _ledger_is_down = self.deposit(&self.address(stale), &[account], amount).await;
             }
         }
+    }
+
+    /// Opens an address, and pays it as soon as a gateway has given its number.
+    async fn open_and_pay(&self, payer: &Secret, owner: Key, value: Amount, stale: bool, habits: Habits) {
+        let state = Arc::clone(&self.state.borrow());
+        let signed =
+            SignedRequest::new(state.id(), payer, &AccountName(owner), Amount::ZERO, Some(Amount::ONE_BTC));
+        let request = signed.request(state.network()).expect("it names an account");
+        let answer = self.withdraw(request, &signed, service::now_us(), false, habits).await;
+        let Answer::Accepted(Sequence(number)) = answer else { return };
+        let (key, number) = (self.address(stale), number as i64);
+        let numbers =
+            if habits.stray && number % 3 == 0 { vec![-number, number, number + 2] } else { vec![number] };
+        let output = |number| TxOut { value, script_pubkey: key_at(&key, number).script() };
+        let _ledger_is_down = self.ledger.pay(&Vec::from_iter(numbers.into_iter().map(output)), true).await;
+    }
+
+    /// Sends one withdrawal in 64 to the newest address, so that it returns as a deposit.
+    fn perhaps_to_an_address(&self, request: Request) -> Request {
+        let newest = self.state.borrow().opened_addresses();
+        if newest == 0 || !request.id.as_bytes()[15].is_multiple_of(64) {
+            return request;
+        }
+        Request { script: key_at(&self.address(false), newest.into()).script(), ..request }
     }
 
     pub(super) async fn withdraw(

@@ -354,6 +354,12 @@ fn milestone(event: &Event) -> Option<&'static str> {
         Event::Refused { reason: Refusal::FeeTooLow, .. } => "withdrawals refused for their price",
         Event::Refused { reason: Refusal::NotAvailable, .. } => "withdrawals refused for young credit",
         Event::Refused { .. } => "withdrawals refused",
+        Event::AddressOpened { .. } => "addresses opened",
+        Event::Deferred { reason: Deferral::AwaitingBlock, .. } => "openings deferred",
+        Event::DepositCredited { deposit } if deposit.number.0 > 0 => {
+            "deposits to numbered addresses credited"
+        }
+        Event::DepositHeld { deposit, .. } if deposit.number.0 > 0 => "deposits to numbered addresses held",
         Event::DepositCredited { .. } => "deposits credited",
         Event::DepositHeld { .. } => "deposits held",
         Event::DepositReleased { .. } => "deposits released",

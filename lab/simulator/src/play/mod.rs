@@ -1,6 +1,7 @@
 //! What happens. Each file adds to [`World`] the methods for one of its parts, and `happen` gives each thing on the
 //! agenda to one of them, until the judge says that the run is over.
 
+mod addresses;
 mod amendments;
 mod brake;
 mod capacity;

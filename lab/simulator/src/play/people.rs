@@ -39,12 +39,14 @@ impl World {
         if self.people.schedule.is_none() && state.can_afford(Amount::ZERO) && self.has_seasoned(&state) {
             let rate = self.scenario.withdrawals_per_s;
             let deposit_rate = if self.scenario.is_ledger_hostile { rate / 4.0 } else { 0.5 };
+            let deposit_rate = if self.scenario.has_addresses { 3.0 * deposit_rate } else { deposit_rate };
             let profile = Profile { rate, bursty: true, deposit_rate, seed: self.scenario.seed };
             self.people.schedule =
                 Some(Schedule::new(profile, self.people.depositors, &state, self.unix_us()));
             self.people.next_vote = self.now + self.up_to(ms(3_000));
             self.plan_order();
         }
+        self.pay_new_addresses(&state);
         let is_open = |request: &Request| {
             !state.is_decided(request) && !request.id.expired(state.now(), state.params())
         };
@@ -102,6 +104,7 @@ impl World {
         self.people.last_order_tip = self.chain.tip().height;
         match order {
             Order::Withdraw { request, pen, .. } => {
+                let request = self.withdraw_to_an_address(request, &state);
                 let request = self.choose_recipient(request);
                 let request = self.transfer_instead(request, &state);
                 let request = self.overreach(quoted(request, &state), &state);
@@ -131,7 +134,7 @@ impl World {
         }
     }
 
-    fn send_request(&mut self, entry: Vec<u8>) {
+    pub fn send_request(&mut self, entry: Vec<u8>) {
         let branch = self.rng.gen_range(0..self.log.branches.len());
         if self.scenario.fork_in_handover.is_some() && self.log.branches.len() > 1 {
             self.post(Place::Client, 1 - branch, entry.clone());
@@ -139,11 +142,18 @@ impl World {
         self.post(Place::Client, branch, entry);
     }
 
-    /// A `stale` deposit goes to any key that was ever seen: retired, unproven or aborted. A few have no memo.
-    fn deposit(&mut self, state: &State, account: Key, amount: Amount, stale: bool) {
+    /// A `stale` deposit goes to any key that was ever seen: retired, unproven or aborted.
+    pub fn key_to_pay(&mut self, state: &State, stale: bool) -> Key {
         let any = state.watched_keys().choose(&mut self.rng).filter(|_| stale).map(|watched| watched.key);
-        let key =
-            any.or(state.active().map(|active| active.group_key)).expect("the load began after founding");
+        any.or(state.active().map(|active| active.group_key)).expect("the load began after founding")
+    }
+
+    /// A few have no memo.
+    fn deposit(&mut self, state: &State, account: Key, amount: Amount, stale: bool) {
+        if self.scenario.has_addresses && self.rng.gen_ratio(3, 4) {
+            return self.open_address(state, account, amount, stale);
+        }
+        let key = self.key_to_pay(state, stale);
         let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
         let memo = self.rng.gen_ratio(9, 10).then_some(memo);
         self.pay([TxOut { value: amount, script_pubkey: key.script() }].into_iter().chain(memo).collect());

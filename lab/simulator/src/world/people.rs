@@ -30,6 +30,8 @@ pub(crate) struct People {
     pub last_order_tip: Height,
     /// The requests that the log has not decided, each with its entry and when it was last sent.
     pub undecided: BTreeMap<RequestId, (Request, Vec<u8>, Time)>,
+    /// The openings among them, each with what will be paid to its address, and whether under any key.
+    pub openings: Vec<(Request, Amount, bool)>,
     /// Custodians put no motion before this.
     pub next_vote: Time,
     /// When operators last saw no need to pay into the reserve, or had just done so.
@@ -73,6 +75,7 @@ impl People {
             orders: 0,
             last_order_tip: Height(0),
             undecided: BTreeMap::new(),
+            openings: Vec::new(),
             next_vote: Time::ZERO,
             content_at: Time::ZERO,
             pausing_since: None,
@@ -84,6 +87,8 @@ impl People {
     pub fn found(&self, scenario: &Scenario) -> (Genesis, Accounts) {
         let accounts = DEPOSITORS + u64::from(scenario.is_greedy);
         let balances = (0..accounts).map(|index| (self.depositors.account(index), OPENING_BALANCE));
+        let opener = scenario.has_addresses.then(|| (self.opener().public().into(), OPENING_BALANCE));
+        let balances = balances.chain(opener);
         let (balances, file) =
             BalancesFile::encode("balances", balances.collect()).expect("they are distinct");
         let opening = Accounts::opening(&balances, &file[..]).expect("it was just encoded");
@@ -107,6 +112,11 @@ impl People {
     /// The depositor after those that the load uses.
     pub fn greedy_account(&self) -> Secret {
         self.depositors.secret(DEPOSITORS)
+    }
+
+    /// The account that pays for every numbered address.
+    pub fn opener(&self) -> Secret {
+        self.depositors.secret(3 * DEPOSITORS)
     }
 
     pub fn member(&self, identity: &Key) -> Member {

@@ -202,23 +202,20 @@ impl<'a> Run<'a> {
     /// The old key's coins are its unspent outputs as the ledger saw them at activation, unconfirmed ones too.
     /// Those that were not worth their fee, and so were left, are not counted.
     fn sweep_s(&self, span: &Span) -> f64 {
-        let (mut script, mut left) = (None, HashSet::new());
-        for (_, event) in self.history.events() {
-            match event {
-                Event::Activated { epoch, group_key, .. } if *epoch == span.old => {
-                    script = Some(group_key.script())
-                }
-                Event::CoinLeft { coin, .. } => drop(left.insert(coin.outpoint)),
-                _ => {}
-            }
-        }
+        let left: HashSet<OutPoint> = (self.history.events())
+            .filter_map(|(_, event)| match event {
+                Event::CoinLeft { coin, .. } => Some(coin.outpoint),
+                _ => None,
+            })
+            .collect();
+        let is_old = |script| self.ledger.addresses.get(script).is_some_and(|it| it.epoch == span.old);
         let valid = || self.ledger.transactions.iter().filter(|seen| seen.is_valid());
         let time = |seen: &Seen| seen.taken.map_or(0, |(_, time_us)| time_us);
         let spent: HashMap<OutPoint, u64> =
             valid().flat_map(|it| it.inputs().map(|coin| (coin, time(it)))).collect();
         let coins = valid().filter(|seen| time(seen) <= span.activated_us).flat_map(|seen| {
             let outputs = seen.transaction().output.iter().zip(0..);
-            let old = outputs.filter(|(output, _)| Some(&output.script_pubkey) == script.as_ref());
+            let old = outputs.filter(|(output, _)| is_old(&output.script_pubkey));
             old.map(|(_, vout)| OutPoint::new(seen.txid, vout))
         });
         let spends = coins.filter(|coin| !left.contains(coin)).map(|coin| spent.get(&coin).copied());

@@ -1,0 +1,173 @@
+//! P3 for numbered addresses. The world checks that each coin is spent under its own script, and the rules each signature.
+
+use bitcoin::{
+    ScriptBuf, TxOut,
+    secp256k1::{Scalar, Secp256k1, SecretKey},
+};
+use federation::{
+    AddressNumber, Epoch, Event, Key, Params, Request, Statement,
+    addresses::opening_script,
+    deposits::HoldReason,
+    governance::Action,
+    settlement::Memo,
+    withdrawals::{Deferral, Refusal},
+};
+
+use crate::world::{BTC, World, sats};
+
+fn world() -> World {
+    World::funded(Params { address_step: 4, ..Params::default() }, &[150_000; 40])
+}
+
+/// K + n·G by libsecp256k1, where n may be negative.
+fn script(world: &World, epoch: u64, number: i64) -> ScriptBuf {
+    let key = world.state.epoch(Epoch(epoch)).unwrap().group_key.point().unwrap();
+    let tweak =
+        SecretKey::from_slice(&[&[0; 24][..], &number.unsigned_abs().to_be_bytes()].concat()).unwrap();
+    let tweak = Scalar::from(if number < 0 { tweak.negate() } else { tweak });
+    Key::from(key.add_tweak(&Secp256k1::new(), &tweak).unwrap().0).script()
+}
+
+fn opening(world: &mut World, owner: &Key) -> Request {
+    let script = opening_script(owner);
+    Request { max_fee: Some(world.state.quote(sats(0), &script).max_fee), script, ..world.request(0) }
+}
+
+/// Opens the next address for a newcomer.
+fn open(world: &mut World) -> Key {
+    let ((_, owner), next) = (world.stranger(), AddressNumber(world.state.opened_addresses() + 1));
+    let request = opening(world, &owner);
+    let answer = world.ask(&request);
+    assert!(matches!(answer, Some(Event::AddressOpened { number, .. }) if number == next), "{answer:?}");
+    owner
+}
+
+fn held(world: &World) -> Vec<(u64, HoldReason)> {
+    let mut held =
+        Vec::from_iter(world.state.held_deposits().map(|it| (it.deposit.amount.to_sat(), it.reason)));
+    held.sort_by_key(|(amount, _)| *amount);
+    held
+}
+
+#[test]
+fn an_opening_is_made_once_at_its_quote_and_a_bad_one_changes_nothing() {
+    let params = Params { fee_cover_percent: 125, min_deposit: sats(100_000), ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 4]);
+    let (me, before) = (world.account(), world.balance(world.account()));
+    let price = world.state.quote(sats(0), &opening_script(&me)).fee;
+    assert_eq!(price, world.state.quote(sats(1), &Memo::Account(me).script()).fee);
+    let bad = [
+        (Request { amount: sats(1), ..opening(&mut world, &me) }, Refusal::BadDestination),
+        (opening(&mut world, &Key([0; 32])), Refusal::BadDestination),
+        (Request { max_fee: Some(price - sats(1)), ..opening(&mut world, &me) }, Refusal::FeeTooLow),
+    ];
+    for (request, due) in bad {
+        assert!(matches!(world.ask(&request), Some(Event::Refused { reason, .. }) if reason == due));
+    }
+    assert_eq!((world.state.opened_addresses(), world.state.watched().addresses), (0, 0));
+    let request = opening(&mut world, &me);
+    assert!(world.ask(&request).is_some() && world.ask(&request).is_none());
+    assert_eq!([0, 1, 2].map(|number| world.state.owner_of(AddressNumber(number))), [None, Some(me), None]);
+    assert_eq!(world.balance(me), before - price.to_sat());
+}
+
+#[test]
+fn only_an_opened_address_credits_its_owner_and_no_memo_changes_that() {
+    let mut world = world();
+    let (owner, (_, other)) = (open(&mut world), world.stranger());
+    let to = |number, amount| TxOut { value: sats(amount), script_pubkey: script(&world, 0, number) };
+    let mut outputs = vec![to(1, 50_000), to(1, 900), to(-1, 60_000), to(2, 70_000), to(5, 80_000)];
+    outputs.push(TxOut { value: sats(40_000), script_pubkey: world.address(0) });
+    outputs.push(TxOut { value: sats(0), script_pubkey: Memo::Account(other).script() });
+    world.send(outputs);
+    world.pay(&script(&world, 0, 1), &[31_000], Some(Memo::Reserve));
+    world.settle();
+    assert_eq!((world.balance(owner), world.balance(other)), (81_000, 40_000));
+    assert_eq!(held(&world), [(900, HoldReason::Dust), (70_000, HoldReason::NoMemo)]);
+}
+
+#[test]
+fn a_step_voids_pending_votes_and_the_next_waits_for_a_block() {
+    let mut world = world();
+    world.mine();
+    let (stale, agreed) = (world.honest_report(), world.state.agreed_height());
+    let [.., owner] = [(); 4].map(|()| open(&mut world));
+    (0..4).for_each(|member| world.say(member, Statement::Report(stale.clone())));
+    let fifth = opening(&mut world, &owner);
+    assert!(matches!(world.ask(&fifth), Some(Event::Deferred { reason: Deferral::AwaitingBlock, .. })));
+    assert!(!stale.blocks.is_empty() && world.state.agreed_height() == agreed);
+    world.report();
+    assert!(matches!(world.ask(&fifth), Some(Event::AddressOpened { .. })));
+    world.pay(&script(&world, 0, 5), &[50_000], None);
+    world.settle();
+    assert_eq!((world.balance(owner), world.state.watched().addresses), (50_000, 8));
+}
+
+/// Anyone can pay a number before it is watched. Settlement would stop for good if that changed a wanted chunk.
+#[test]
+fn a_block_that_was_agreed_before_a_step_settles_as_it_was_agreed() {
+    let mut world = world();
+    let [owner, ..] = [(); 4].map(|()| open(&mut world));
+    world.pay(&script(&world, 0, 5), &[60_000], None);
+    world.pay(&script(&world, 0, 1), &[50_000], None);
+    (0..world.state.params().confirmation_depth).for_each(|_| world.mine());
+    world.post_reports();
+    world.step();
+    assert_eq!(world.state.wanted_chunks().count(), 1);
+    let latecomer = open(&mut world);
+    world.state = world.state.restore(&world.state.snapshot()).unwrap();
+    world.report();
+    assert_eq!((world.balance(owner), world.balance(latecomer)), (50_000, 0));
+}
+
+#[test]
+fn an_address_outlives_its_keys_and_its_coins_are_swept_moved_released_and_paid_out() {
+    let mut world = world();
+    let ((secret, owner), _) = (world.stranger(), open(&mut world));
+    let request = opening(&mut world, &owner);
+    world.ask(&request);
+    for epoch in 0..2 {
+        world.pay(&script(&world, epoch, 2), &[100_000], None);
+        world.rotate(0..4);
+        world.advance(30);
+        assert!(world.is_retired(epoch));
+    }
+    let late = world.pay(&script(&world, 0, 2), &[40_000], None);
+    let dust = world.pay(&script(&world, 2, 2), &[20_000], None);
+    world.advance(12);
+    assert_eq!(held(&world), [(20_000, HoldReason::Dust), (40_000, HoldReason::Late)]);
+    world.vote(Action::Release(vec![(late, owner), (dust, owner)]));
+    assert_eq!((world.balance(owner), held(&world)), (260_000, vec![]));
+    let (key, _) = world.state.settled_coins().find(|(_, coin)| coin.outpoint == dust).unwrap();
+    assert_eq!(key.script(), script(&world, 2, 2));
+
+    let coin = world.pay(&script(&world, 2, 2), &[37_000], None);
+    world.settle();
+    while !world.planned().any(|it| it.inputs.iter().any(|input| input.outpoint == coin)) {
+        let request = world.request(1_000);
+        assert!(matches!(world.ask_as(&secret, &request), Some(Event::Accepted { .. })));
+        world.wait(2_000);
+        world.report();
+    }
+    assert!(world.state.vault().flights().all(|it| !it.planned.is_payout() || it.signatures().is_some()));
+}
+
+#[test]
+fn a_withdrawal_to_an_address_is_credited_once_even_across_a_rewind() {
+    let mut world = world();
+    let (owner, fork) = (open(&mut world), world.tip());
+    let request = Request { script: script(&world, 0, 1), ..world.request(50_000) };
+    assert!(matches!(world.ask(&request), Some(Event::Accepted { .. })));
+    world.wait(250);
+    world.pay(&request.script, &[40_000], None);
+    world.advance(7);
+    assert_eq!(world.balance(owner), 90_000);
+    let lost = world.reorganise(7);
+    world.advance(8);
+    world.resume(fork);
+    world.mine_these(lost);
+    world.advance(8);
+    assert_eq!((world.balance(owner), world.state.vault().orphans().count()), (90_000, 0));
+    assert_eq!(world.state.settled_coins().filter(|(key, _)| key.script() == request.script).count(), 2);
+    assert!(world.state.recount());
+}

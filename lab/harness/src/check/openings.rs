@@ -1,0 +1,65 @@
+//! Who owns each numbered address, and from which ledger block on a payment to it must be found.
+
+use std::collections::HashMap;
+
+use bitcoin::BlockHash;
+use federation::{Body, Event, Height, Key, Statement};
+
+use super::amendments::Terms;
+use crate::History;
+
+#[derive(Default)]
+pub(super) struct Openings {
+    /// By number from 1: the place of the opening among the log's events, and the owner.
+    owners: Vec<(usize, Key)>,
+    /// The last number that was watched before anyone voted on each block. A block is mined before it is voted on, so
+    /// this covers every address that was open when it was paid.
+    by_block: HashMap<BlockHash, u32>,
+    /// The least of those, among the blocks that have settled at each height.
+    by_height: HashMap<Height, u32>,
+}
+
+impl Openings {
+    pub(super) fn of(history: &History, terms: &Terms) -> Self {
+        let (mut openings, mut watched, mut places) = (Self::default(), 0, 0..);
+        for block in &history.log {
+            for entry in &block.entries {
+                let Body::Statement(Statement::Report(report)) = entry.body() else { continue };
+                for vote in &report.blocks {
+                    openings.by_block.entry(vote.hash).or_insert(watched);
+                }
+            }
+            for (event, place) in block.events.iter().zip(&mut places) {
+                match event {
+                    Event::AddressOpened { owner, .. } => {
+                        openings.owners.push((place, *owner));
+                        if openings.owners.len() > watched as usize {
+                            watched += terms.at(block.position).address_step as u32;
+                        }
+                    }
+                    Event::BlockSettled { height, hash } => {
+                        let then = openings.watched_in(hash);
+                        openings.by_height.entry(*height).or_insert(then);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        openings
+    }
+
+    /// The owner of a number above 0, if it was opened before this place.
+    pub(super) fn owner(&self, number: u32, place: usize) -> Option<Key> {
+        self.owners.get(number as usize - 1).filter(|(opened, _)| *opened < place).map(|(_, owner)| *owner)
+    }
+
+    /// Payments in this block must be found up to this number.
+    pub(super) fn watched_in(&self, block: &BlockHash) -> u32 {
+        self.by_block.get(block).copied().unwrap_or(u32::MAX)
+    }
+
+    /// The same for the block that first settled at this height.
+    pub(super) fn first_watched_at(&self, height: Height) -> u32 {
+        self.by_height.get(&height).copied().unwrap_or(u32::MAX)
+    }
+}
