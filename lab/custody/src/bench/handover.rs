@@ -31,7 +31,7 @@ use cli::print::Format;
     mut_arg("gateways", |arg| arg.default_value("2").default_value_if("places", "providers", "5")),
     mut_arg("coins", |arg| arg.default_value("40000")),
     mut_arg("depositors", |arg| arg.default_value("2000000")),
-    mut_arg("addresses", |arg| arg.default_value("2000").default_value_if("balances_file", ArgPredicate::IsPresent, "0").default_value_if("depositors", "0", "0")),
+    mut_arg("addresses", with_generated_money),
     mut_arg("spares", |arg| arg.help("Further signers, in no committee yet. There are at least as many as --replace needs")),
 )]
 pub struct Args {
@@ -47,6 +47,12 @@ pub struct Args {
     format: Format,
     #[command(flatten, next_help_heading = "Devnet options")]
     devnet: Options,
+}
+
+/// Addresses are opened by default, unless the coins or the depositors are the user's own.
+fn with_generated_money(addresses: clap::Arg) -> clap::Arg {
+    let files = ["balances_file", "coins_file"].map(|file| (file, ArgPredicate::IsPresent, "0"));
+    addresses.default_value("2000").default_value_ifs(files).default_value_if("depositors", "0", "0")
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -78,7 +84,8 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
         "address_step={}",
         (options.depositors / 2).max(options.addresses.into()).clamp(256, 1 << 25)
     );
-    let options = &Options { set: [&[step], &options.set[..]].concat(), ..options.clone() };
+    let addresses = options.addresses.min(options.coins.try_into()?);
+    let options = &Options { addresses, set: [&[step], &options.set[..]].concat(), ..options.clone() };
     let devnet = match attach {
         Some(dir) => open(dir)?,
         None => Devnet::scratch(

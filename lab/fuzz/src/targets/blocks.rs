@@ -1,20 +1,28 @@
 //! A block from a ledger node: its scan for our outputs and their memos, and their classification.
 
-use bitcoin::{Amount, Block, consensus};
+use bitcoin::{Amount, Block, ScriptBuf, consensus};
 use federation::{
-    Event, Height,
+    AddressNumber, Event, Height, Request, addresses::opening_script,
     settlement::{Memo, scan},
 };
 
 use crate::{fixtures::STAGES, world::World};
 
-/// Just after an activation, when there are two keys to pay.
+/// Just after an activation, when there are two keys to pay, and one address is open.
 fn world() -> World {
     let mut world = STAGES.last().unwrap().clone();
     world.mempool.clear();
+    let opening = Request { script: opening_script(&world.account()), max_fee: Some(Amount::ONE_BTC), ..world.request(0) };
+    assert!(matches!(world.ask(&opening), Some(Event::AddressOpened { .. })));
     world.advance(1);
     world.mempool.clear();
     world
+}
+
+fn addresses(world: &World) -> Vec<ScriptBuf> {
+    let numbers = Vec::from_iter((0..=world.state.watched().addresses).map(AddressNumber));
+    let keys = world.state.watched_keys().flat_map(|watched| watched.key.at_each(&numbers).unwrap());
+    keys.map(|key| key.script()).collect()
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -22,6 +30,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let mut world = world();
         world.pay(&world.address(0), &[50_000, 400], memo);
         world.pay(&world.address(1), &[70_000], memo);
+        world.pay(&addresses(&world)[1], &[60_000], memo);
         world.mine();
         consensus::serialize(world.chain.last().unwrap())
     };
@@ -33,8 +42,9 @@ pub fn run(input: &[u8]) {
     let mut world = world();
     let (_, chunks) = scan(&block, Height(1), &world.state.watchlist(world.state.watched()));
     let outputs = || block.txdata.iter().flat_map(|transaction| &transaction.output);
+    let addresses = addresses(&world);
     let ours =
-        outputs().filter(|output| [world.address(0), world.address(1)].contains(&output.script_pubkey));
+        outputs().filter(|output| addresses.contains(&output.script_pubkey));
     let found: usize = chunks.iter().map(|chunk| chunk.outputs.len()).sum();
     assert_eq!(ours.count(), found, "P3: an output was missed");
     if found == 0 || !could_be_mined(&block) {
