@@ -1,4 +1,4 @@
-//! Every part of the history checker can fail. Two real runs are recorded, and then falsified in many ways.
+//! Every part of the history checker can fail. Three real runs are recorded, and then falsified in many ways.
 
 #![allow(clippy::unit_arg, reason = "`Some(edit)` keeps each lie to a line")]
 
@@ -18,9 +18,9 @@ use gateway::api::SignedRequest;
 use harness::{
     Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
     devnet::Amendment,
-    history::{Bait, NonceUse, Submitted},
+    history::{Bait, NonceUse, Submitted, key_at},
     hostile::{self, Guarantee},
-    load::Profile,
+    load::{Habits, Profile},
 };
 
 use crate::CUSTODY;
@@ -280,6 +280,64 @@ async fn a_true_history_passes_and_each_lie_about_it_is_caught() -> Result<()> {
     let mut forged = history.clone();
     spend_twice(&mut forged, false);
     assert!(check(&forged).iter().all(|it| it.promise != Promise::P1));
+    Ok(())
+}
+
+#[rustfmt::skip]
+const LIES_ABOUT_ADDRESSES: &[Lie] = &[
+    (Promise::P3, "neither credited nor held", |history| drop_first(history, is_credit_by_address)),
+    (Promise::P3, "counted twice", |history| repeat_first(history, is_credit_by_address)),
+    (Promise::P3, "another address", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } if deposit.number.0 > 0 => Some(deposit.number.0 += 1),
+        _ => None,
+    })),
+    (Promise::P3, "another address", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } if deposit.number.0 > 0 => Some(deposit.account = Some(Key([1; 32]))),
+        _ => None,
+    })),
+    (Promise::P4, "not opened as it was signed for", |history| change(history, |event| match event {
+        Event::AddressOpened { owner, .. } => Some(*owner = Key([1; 32])),
+        _ => None,
+    })),
+    (Promise::P4, "is accepted where", |history| change(history, |event| match event {
+        Event::AddressOpened { number, .. } => Some(number.0 += 1),
+        _ => None,
+    })),
+    (Promise::P4, "is charged", |history| change(history, |event| match event {
+        Event::AddressOpened { fee, .. } => Some(*fee += SAT),
+        _ => None,
+    })),
+];
+
+fn is_credit_by_address(event: &Event) -> bool {
+    matches!(event, Event::DepositCredited { deposit } if deposit.number.0 > 0)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn numbered_addresses_pass_the_checker_and_the_audit_and_each_lie_about_them_is_caught() -> Result<()> {
+    let options = Options { spares: 1, addresses: 4, ..Options::quick() }.with("address_step", 4);
+    let devnet = Devnet::temporary(CUSTODY, &options).await?;
+    let recorder = Recorder::start(&devnet).await?;
+    let old = recorder.state().active().unwrap().group_key;
+    let profile = Profile { deposit_rate: 10.0, seed: 1, ..Profile::default() };
+    let load = recorder.load_with(profile, Habits { stray: true, ..Habits::default() }).await?;
+    recorder.wait_for("two more steps", |state| state.opened_addresses() > 8).await?;
+    let rotation = devnet.rotate(&Rotation::to("s2-s5")?).await?;
+    recorder.await_activation(&rotation).await?;
+    devnet.wipe("s2").await?;
+    recorder.await_handover(&rotation).await?;
+    load.stop().await;
+
+    let to_old = |number| TxOut { value: Amount::ONE_BTC, script_pubkey: key_at(&old, number).script() };
+    let late = OutPoint::new(devnet.ledger().pay(&[1, -1].map(to_old), true).await?.compute_txid(), 0);
+    let is_moved =
+        |state: &federation::State| state.held_deposit(&late).is_some_and(|it| state.is_releasable(it));
+    recorder.wait_for("the late deposit to be moved", is_moved).await?;
+    assert_each_is_caught(&recorder.finish().await?, LIES_ABOUT_ADDRESSES);
+
+    devnet.ledger().mining(0).await?;
+    let audit = ["audit", "--genesis", "genesis.toml", "--ledger", &devnet.manifest().ledger];
+    assert_eq!(crate::json(&mut devnet.custody(&audit))["ok"], true);
     Ok(())
 }
 

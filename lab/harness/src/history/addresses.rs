@@ -13,8 +13,8 @@ const UNOPENED: usize = 64;
 
 /// K + n·G, where n may be negative.
 pub fn key_at(key: &Key, number: i64) -> Key {
-    let point = key.point().expect("a ceremony has made the key").public_key(Parity::Even);
     let Some(multiple) = times_generator(number.unsigned_abs()) else { return *key };
+    let point = key.point().expect("a ceremony has made the key").public_key(Parity::Even);
     let multiple = if number < 0 { multiple.negate(SECP256K1) } else { multiple };
     point.combine(&multiple).expect("nobody knows the key").x_only_public_key().0.into()
 }
