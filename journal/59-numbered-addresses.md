@@ -54,6 +54,7 @@ The simulator and chaos use addresses only with `--addresses`, so that older see
 | Was | Is | Why |
 |---|---|---|
 | the unit test `a_chunk_that_was_agreed_before_the_newest_key_was_watched_can_be_rebuilt`, of the loop over keys | a test of that name in `signer/tests/duties/addresses.rs`, in which four signers restart and must settle such a block, and a second one for a step | the loop is gone |
+| the hostile ledger's check of seasoning took every output of a deposit's transaction for a deposit | it leaves out a payout's change, and nothing else | a withdrawal to a numbered address puts a deposit into a payout. 37 of the first 80 seeds with addresses failed for that alone |
 | `bench handover`, also with `--fault`, paid all coins and deposits by memo | half go to numbered addresses. `--addresses 0` is the old run | the targets are to be measured so |
 
 ## Left open

@@ -325,6 +325,7 @@ async fn numbered_addresses_pass_the_checker_and_the_audit_and_each_lie_about_th
     let rotation = devnet.rotate(&Rotation::to("s2-s5")?).await?;
     recorder.await_activation(&rotation).await?;
     devnet.wipe("s2").await?;
+    devnet.start("s2").await?;
     recorder.await_handover(&rotation).await?;
     load.stop().await;
 

@@ -1,7 +1,10 @@
 //! What a federation guarantees beyond the five promises while its members are healthy, its reserve can pay, blocks
 //! have room, a sponsor is funded, and fees stay within `max_fee_rate`. Like [`crate::check`], it shares no logic with the state machine.
 
-use std::{collections::HashMap, fmt};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt,
+};
 
 use bitcoin::{OutPoint, Txid};
 use federation::{Event, Height, Planned, withdrawals::Refusal};
@@ -135,6 +138,8 @@ fn seasoning(history: &History, ledger: &Ledger) -> Vec<String> {
     let blocks = history.genesis.charter.params.seasoning_blocks;
     let (mut found, mut highest) = (Vec::new(), Height(0));
     let mut deposited: HashMap<Txid, Height> = HashMap::new();
+    // A payout to a numbered address makes a deposit, but its change is none.
+    let mut payouts_change = HashSet::new();
     for (_, event) in history.events() {
         let used: Vec<OutPoint> = match event {
             Event::BlockSettled { height, .. } => {
@@ -158,7 +163,13 @@ fn seasoning(history: &History, ledger: &Ledger) -> Vec<String> {
                 deposited.entry(*txid).and_modify(|at| *at = *height);
                 continue;
             }
-            Event::Planned { transaction } => transaction.inputs.iter().map(|coin| coin.outpoint).collect(),
+            Event::Planned { transaction } => {
+                payouts_change.extend(
+                    transaction.change_coins().filter(|_| transaction.is_payout()).map(|coin| coin.outpoint),
+                );
+                let inputs = transaction.inputs.iter().map(|coin| coin.outpoint);
+                inputs.filter(|coin| !payouts_change.contains(coin)).collect()
+            }
             Event::DepositReleased { deposit, .. } => vec![deposit.outpoint],
             _ => continue,
         };
