@@ -34,8 +34,8 @@ enum Command {
         /// Where other signers reach it.
         #[arg(long, value_name = "HOST:PORT")]
         endpoint: String,
-        /// The custodian's public key, as `custody keys new custodian` printed it.
-        #[arg(long, value_name = "KEY")]
+        /// The custodian's public key, as `custody keys new custodian` printed it, or a device's xpub.
+        #[arg(long, value_name = "KEY", value_parser = operator::custodian::read_key)]
         custodian: Key,
         /// The signer's key file.
         #[arg(long, value_name = "FILE", default_value = "signer.key")]
@@ -47,9 +47,8 @@ enum Command {
     /// On the cold machine: finish a draft with the custodian's key.
     Sign {
         draft: PathBuf,
-        /// The custodian's key file.
-        #[arg(long, value_name = "FILE", default_value = "custodian.key")]
-        key: PathBuf,
+        #[command(flatten)]
+        key: crate::options::CustodianKey,
         /// The card to create.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -85,7 +84,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
             format.print(&draft.summary())
         }
         Command::Sign { draft, key, out } => {
-            let card = files::read::<Draft>(&draft, "a draft of a card")?.sign(&passphrase.unlock(&key)?)?;
+            let card = files::read::<Draft>(&draft, "a draft of a card")?.sign(&key.open(&passphrase)?)?;
             files::write(&out, "A member's card. It is public.", &card)?;
             format.print(&Summary::of(&card))
         }

@@ -85,9 +85,8 @@ enum Command {
         /// The federation's genesis file.
         #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
         genesis: PathBuf,
-        /// The custodian's key file.
-        #[arg(long, value_name = "FILE", default_value = "custodian.key")]
-        key: PathBuf,
+        #[command(flatten)]
+        key: crate::options::CustodianKey,
         /// The approval to create.
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -174,7 +173,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
             let summary = Summary::unchecked(federation, cut.clone());
             ensure!(summary.id == id, "this is not the cut that you checked: its id is {}", summary.id);
             eprintln!("{}", aligned(summary));
-            cut::approve((&federation, &cut), (&key, &passphrase.unlock(&key)?), instead_of, &out)?;
+            cut::approve((&federation, &cut), (&key.path(), &key.open(&passphrase)?), instead_of, &out)?;
             let text = format!("Approved. Take {} to whoever made the draft.", out.display());
             format.print_as(&json!({ "id": id, "file": out }), text)
         }

@@ -88,9 +88,8 @@ enum Command {
         /// The motion's id, as `show` printed it on a machine of yours. Without it, you are asked to confirm.
         #[arg(long)]
         id: Option<Digest>,
-        /// The custodian's key file.
-        #[arg(long, value_name = "FILE", default_value = "custodian.key")]
-        key: PathBuf,
+        #[command(flatten)]
+        key: crate::options::CustodianKey,
         #[command(flatten)]
         passphrase: PassphraseFile,
         /// The approval to create.
@@ -240,7 +239,7 @@ pub fn run(Args { command, genesis, config, format }: Args) -> Result<()> {
         service::harden();
         let proposal = Proposal::read(&motion, &files::read_genesis(&genesis)?.id)?;
         confirm(&proposal, id)?;
-        proposal.approve(&passphrase.unlock(&key)?).write(&out)?;
+        proposal.approve(&key.open(&passphrase)?)?.write(&out)?;
         let text = format!("Approved. Take {} to any machine that can reach the bulletin.", out.display());
         return format.print_as(&json!({ "motion": proposal.motion.id(), "file": out }), text);
     }

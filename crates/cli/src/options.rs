@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use federation::Key;
 use gateway::api::AccountName;
 use keys::KeyFile;
+use operator::custodian::{Custodian, read_key};
 use operator::{card, motion::ReplicaChanges};
 
 #[derive(clap::Args)]
@@ -66,6 +67,30 @@ impl NewReplicas {
         let add =
             self.add_replica.iter().map(|path| card::read_replica(path)).collect::<anyhow::Result<_>>()?;
         Ok(ReplicaChanges { remove: self.remove_replica, add, leaders: self.leaders })
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct CustodianKey {
+    /// The custodian's key file.
+    #[arg(long, value_name = "FILE", default_value = "custodian.key")]
+    key: PathBuf,
+    /// In its place: the public key or xpub of a device that signs Bitcoin messages. You are asked for the signature.
+    #[arg(long, value_name = "KEY", conflicts_with = "key", value_parser = read_key)]
+    external: Option<Key>,
+}
+
+impl CustodianKey {
+    pub(crate) fn open(&self, passphrase: &PassphraseFile) -> Result<Custodian, keys::Error> {
+        self.external.map_or_else(
+            || passphrase.unlock(&self.key).map(Custodian::File),
+            |key| Ok(Custodian::External(key)),
+        )
+    }
+
+    /// What notes about this key are named after.
+    pub(crate) fn path(&self) -> PathBuf {
+        self.external.map_or_else(|| self.key.clone(), |key| format!("custodian-{key}").into())
     }
 }
 

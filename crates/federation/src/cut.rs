@@ -179,7 +179,7 @@ impl SignedCut {
         let (id, mut seats) = (self.cut.id(federation), BTreeSet::new());
         for Approval { custodian, signature } in &self.approvals {
             let is_new = committee.custodian(custodian).is_some_and(|seat| seats.insert(seat));
-            if !is_new || !custodian.signed(&id, signature) {
+            if !is_new || !custodian.signed_as_custodian(&id, signature) {
                 return Err(BadCut::Approval(*custodian));
             }
         }

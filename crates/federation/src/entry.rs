@@ -4,6 +4,8 @@
 //! The bulletin is trusted for order and rough time only, so every node checks every signature itself. A
 //! node gets an [`Entry`] only from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
 
+use std::convert::Infallible;
+
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize};
 use threshold::{Claim, Hints, Secret, keygen::Complaint};
@@ -39,7 +41,9 @@ pub struct Seal {
 impl Seal {
     pub(crate) fn covers(&self, federation: &Digest, statement: &Statement) -> bool {
         let body = [&crate::encode(statement)[..], &self.basis].concat();
-        self.author.signed(&statement_message(federation, &self.author, &body), &self.signature)
+        let message = statement_message(federation, &self.author, &body);
+        self.author.signed(&message, &self.signature)
+            || statement.is_a_custodians() && self.author.signed_message_for(&message, &self.signature)
     }
 }
 
@@ -101,8 +105,25 @@ impl Statement {
 
     /// The same, for an author that has no state, such as a custodian's cold machine.
     pub fn seal_on(&self, federation: &Digest, basis: &Basis, author: &Secret) -> Vec<u8> {
-        let (key, body) = (Key::from(author.public()), [&crate::encode(self)[..], &basis.0].concat());
-        frame(Kind::Statement as u8, &key, &author.sign(&statement_message(federation, &key, &body).0), &body)
+        let sign = |message: &Digest| Ok::<_, Infallible>(author.sign(&message.0));
+        let Ok(bytes) = self.seal_by(federation, basis, &author.public().into(), sign);
+        bytes
+    }
+
+    /// The same, for an author whose secret is elsewhere.
+    pub fn seal_by<E>(
+        &self,
+        federation: &Digest,
+        basis: &Basis,
+        author: &Key,
+        sign: impl FnOnce(&Digest) -> Result<Signature, E>,
+    ) -> Result<Vec<u8>, E> {
+        let body = [&crate::encode(self)[..], &basis.0].concat();
+        Ok(frame(Kind::Statement as u8, author, &sign(&statement_message(federation, author, &body))?, &body))
+    }
+
+    fn is_a_custodians(&self) -> bool {
+        matches!(self, Self::Propose(_) | Self::Approve(_))
     }
 }
 
@@ -168,7 +189,16 @@ impl Entry {
     pub fn open(bytes: &[u8], federation: &Digest) -> Result<Self, BadEntry> {
         let (entry, claim) = Self::decode(bytes, federation)?;
         let is_signed = entry.author.signed(&Digest(claim.message), &entry.signature);
-        if is_signed { Ok(entry) } else { Err(BadEntry::Signature) }
+        entry.judge(&claim, is_signed)
+    }
+
+    /// Takes the verdict of BIP 340. A custodian's [device](crate::hardware) signs otherwise.
+    fn judge(self, claim: &Claim, is_signed: bool) -> Result<Self, BadEntry> {
+        let is_by_a_device = || {
+            matches!(&self.body, Body::Statement(statement) if statement.is_a_custodians())
+                && self.author.signed_message_for(&Digest(claim.message), &self.signature)
+        };
+        if is_signed || is_by_a_device() { Ok(self) } else { Err(BadEntry::Signature) }
     }
 
     /// An entry that nobody signed, for models whose millions of entries all come from ideal authors. No node may
@@ -184,8 +214,8 @@ impl Entry {
         let claims: Vec<_> = decoded.iter().flatten().map(|(_, claim)| *claim).collect();
         let mut verdicts = threshold::verify_each(&claims).into_iter();
         let judge = |decoded: Result<(Self, Claim), _>| {
-            let (entry, _) = decoded?;
-            if verdicts.next() == Some(true) { Ok(entry) } else { Err(BadEntry::Signature) }
+            let (entry, claim) = decoded?;
+            entry.judge(&claim, verdicts.next() == Some(true))
         };
         decoded.into_iter().map(judge).collect()
     }

@@ -6,10 +6,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{Card, Digest, Key, genesis::Replica};
-use keys::{CustodianKey, ReplicaKey, SignerKeys};
+use keys::{ReplicaKey, SignerKeys};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{custodian::Custodian, files};
 
 /// A member's card that lacks only its custodian's signature.
 #[derive(Serialize, Deserialize)]
@@ -48,11 +48,11 @@ impl Draft {
     }
 
     /// On the cold machine.
-    pub fn sign(self, key: &CustodianKey) -> Result<Card> {
+    pub fn sign(self, key: &Custodian) -> Result<Card> {
         let Self { name, endpoint, identity, encryption, custodian, signer_proofs: [first, second] } = self;
-        ensure!(custodian == key.0.public().into(), "the draft names another custodian key, {custodian}");
+        ensure!(custodian == key.key(), "the draft names another custodian key, {custodian}");
         let message = Card::message(&name, &endpoint, [identity, encryption, custodian]);
-        let proofs = [first, second, key.0.sign(&message.0)];
+        let proofs = [first, second, key.sign(&message)?];
         let card = Card { name, endpoint, identity, encryption, custodian, proofs };
         card.check()?;
         Ok(card)

@@ -13,6 +13,7 @@ pub mod card;
 pub mod checks;
 pub mod completeness;
 pub mod config;
+pub mod custodian;
 pub mod cut;
 mod defaults;
 pub mod depositor;

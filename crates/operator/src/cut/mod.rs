@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use federation::cut::{Approval, Cut, Stop};
 use federation::{Digest, Term};
 use follower::Federation;
-use keys::{CustodianKey, SignerKeys};
+use keys::SignerKeys;
 use serde::{Deserialize, Serialize};
 
 pub use self::{draft::Draft, summary::Summary};
@@ -92,7 +92,7 @@ fn read_stop(path: &Path, federation: &Digest) -> Result<Stop> {
 /// key, and another cut is signed only `instead_of` that one.
 pub fn approve(
     (federation, cut): (&Digest, &Cut),
-    (key_file, key): (&Path, &CustodianKey),
+    (key_file, key): (&Path, &crate::custodian::Custodian),
     instead_of: Option<Digest>,
     out: &Path,
 ) -> Result<()> {
@@ -107,7 +107,10 @@ pub fn approve(
             number(cut)
         ),
         _ => {
-            let file = ApprovalFile { cut: id, approval: cut.approve(federation, &key.0) };
+            let file = ApprovalFile {
+                cut: id,
+                approval: Approval { custodian: key.key(), signature: key.sign(&id)? },
+            };
             service::write_atomically(&copy, toml::to_string(&file)?)
                 .with_context(|| format!("cannot note the approval in {}", copy.display()))?;
             file
@@ -118,7 +121,7 @@ pub fn approve(
 
 fn read_approval(path: &Path) -> Result<ApprovalFile> {
     let file: ApprovalFile = files::read(path, "an approval of a cut")?;
-    let is_signed = file.approval.custodian.signed(&file.cut, &file.approval.signature);
+    let is_signed = file.approval.custodian.signed_as_custodian(&file.cut, &file.approval.signature);
     ensure!(is_signed, "{} was altered after it was signed; ask for it again", path.display());
     Ok(file)
 }

@@ -11,11 +11,11 @@ use anyhow::{Context, Result, ensure};
 use federation::governance::{Action, Motion};
 use federation::{Basis, Committee, Digest, State, Statement};
 use gateway::api::AccountName;
-use keys::CustodianKey;
 use serde::{Deserialize, Serialize};
 
 use super::{Approval, Standing};
 use crate::card::{Summary, replica_line};
+use crate::custodian::Custodian;
 use crate::files::{self, check_federation};
 use crate::words::{date, sat};
 
@@ -77,9 +77,11 @@ impl Proposal {
     }
 
     /// Signs the whole motion rather than its id, so that approvals can reach the log in any order.
-    pub fn approve(&self, key: &CustodianKey) -> Approval {
-        let entry = Statement::Propose(self.motion.clone()).seal_on(&self.federation, &self.basis, &key.0);
-        Approval { federation: self.federation, entry }
+    pub fn approve(&self, custodian: &Custodian) -> Result<Approval> {
+        let statement = Statement::Propose(self.motion.clone());
+        let entry =
+            statement.seal_by(&self.federation, &self.basis, &custodian.key(), |it| custodian.sign(it))?;
+        Ok(Approval { federation: self.federation, entry })
     }
 }
 

@@ -7,6 +7,7 @@ mod archives;
 mod cuts;
 mod documents;
 mod founders;
+mod hardware;
 mod machine;
 mod mistakes;
 mod payer;

@@ -35,21 +35,23 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds =
         vec![tagged(0, charter.to_toml()), tagged(1, list), tagged(2, toml::to_string(&cards[0]).unwrap())];
     let release = Action::Release(vec![(Default::default(), world.account())]);
-    let custodian = CustodianKey(threshold::Secret::generate(&mut rng()));
+    let custodian =
+        operator::custodian::Custodian::File(CustodianKey(threshold::Secret::generate(&mut rng())));
     let disburse = Action::Disburse { account: world.account(), amount: sats(1) };
     for action in
         [world.rotation(1..3), Action::Abort, Action::Resume { height: Height(3) }, release, disburse]
     {
         let proposal = Proposal::of(&world.state, world.motion(action));
         seeds.push(tagged(3, toml::to_string(&proposal).unwrap()));
-        seeds.push(tagged(4, toml::to_string(&proposal.approve(&custodian)).unwrap()));
+        seeds.push(tagged(4, toml::to_string(&proposal.approve(&custodian).unwrap()).unwrap()));
     }
+    seeds.push(tagged(6, format!("I{}=", "A".repeat(86))));
     seeds.push(tagged(5, toml::to_string(&super::api::request()).unwrap()));
     seeds
 }
 
 pub fn run(input: &[u8]) {
-    let [tag @ 0..=5, bytes @ ..] = input else { return };
+    let [tag @ 0..=6, bytes @ ..] = input else { return };
     let (file, state) = (file(bytes), &STAGES[0].state);
     match tag {
         0 => drop(operator::files::read_genesis(file.path()).map(|genesis| found(&genesis))),
@@ -60,6 +62,12 @@ pub fn run(input: &[u8]) {
             drop((proposal.to_string(), state.check_motion(&proposal.motion)));
         }
         4 => drop(Approval::read(file.path(), state.id())),
+        6 => {
+            let (text, custodian) =
+                (String::from_utf8_lossy(bytes), state.newest_ceremony().committee.members[0].custodian);
+            drop(operator::custodian::read_key(&text));
+            assert!(operator::custodian::read_signature(&text, &custodian, state.id()).is_err());
+        }
         _ => drop(operator::depositor::read_request(file.path())),
     }
 }
