@@ -306,6 +306,13 @@ groups:
         annotations:
           summary: "The replica at {{ $labels.instance }} takes no part in consensus."
           runbook: docs/runbook.md#lost-replica-machine
+      - alert: CustodyDiskUnbounded
+        expr: node_disk_unbounded == 1
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node at {{ $labels.instance }} cannot archive or prune, so its disk will fill up. Its log says why."
+          runbook: docs/runbook.md#disks-fill-up
       - alert: CustodyLogCongested
         expr: bulletin_queued_bytes > 100000 or bulletin_timeout_stretch > 1
         for: 3m

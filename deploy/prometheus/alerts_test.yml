@@ -413,6 +413,15 @@ tests:
       - { expr: *firing, eval_time: 24m, exp_samples: [] }
       - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyReplicaNotVoting"}', value: 1 }] }
 
+  - name: CustodyDiskUnbounded
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x41 }
+      - { series: 'node_disk_unbounded{job="custody-x",instance="a"}', values: 0x9 1x31 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 39m, exp_samples: [] }
+      - { expr: *firing, eval_time: 40m, exp_samples: [{ labels: '{alertname="CustodyDiskUnbounded"}', value: 1 }] }
+
   - name: CustodyForgedBlocks
     interval: 1m
     input_series:

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from itertools import accumulate, groupby, islice, pairwise
+from itertools import groupby, islice, pairwise
 
 from bitcoin import verifies
 from facts import HOOK, NEVER
@@ -77,7 +77,17 @@ def uptimes(facts):
     """By position."""
     cap = min(1000, facts.params.phase_deadline_ms // 4)
     times = [0] + [block.time for block in facts.log.values()]
-    return list(accumulate((min(cap, now - before) for before, now in pairwise(times)), initial=0))
+    presence = facts.params.presence_ms
+    busy = {each["position"] for each in facts.events if each["type"] not in ("block_settled", "checkpoint_signed")}
+    ends = sorted(each["position"] for each in facts.happened("activated") + facts.happened("ceremony_aborted"))
+    for start in (each["started_at"] for each in facts.ceremonies):
+        busy.update(range(start, next((end for end in ends if end > start), len(times))))
+    uptime, busy_at = [0], 0
+    for position, (before, now) in enumerate(pairwise(times), start=1):
+        idle_cap = 2 * min(2500, presence // 6) if uptime[-1] - busy_at > presence else 0
+        uptime.append(uptime[-1] + min(max(cap, idle_cap), now - before))
+        busy_at = uptime[-1] if position in busy else busy_at
+    return uptime
 
 
 def longest_gap(facts, uptime):
