@@ -1,14 +1,19 @@
 //! An upgrade, tried before the vote. This release makes the snapshot that the amendment would end the volume with, and
 //! [asks](ask) the next release to take it over. That one [answers](answer) with its books.
 //!
-//! The two are different builds, so the command and the answer's form never change.
+//! The two are different builds, so the command and the answer's form never change. The command's input is the
+//! snapshot. Then, if that names pages, each follows with its length after it, as 4 big-endian bytes.
 
 use std::io::{Seek, Write};
 use std::path::Path;
 use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
-use federation::{Amendment, State};
+use federation::{
+    Amendment, State,
+    page::{self, Page},
+    state::BadSnapshot,
+};
 use follower::Federation;
 
 /// Runs the release that the amendment names, which must be on the path.
@@ -16,6 +21,10 @@ pub(crate) fn ask(genesis: &Path, state: &State, amendment: &Amendment) -> Resul
     let (release, last) = (amendment.rules.release(), state.amended(amendment));
     let mut snapshot = tempfile::tempfile()?;
     snapshot.write_all(&last.snapshot())?;
+    for page in last.pages() {
+        snapshot.write_all(page.bytes())?;
+        snapshot.write_all(&(page.bytes().len() as u32).to_be_bytes())?;
+    }
     snapshot.rewind()?;
     let output = Command::new(&release).arg("rehearse").arg(genesis).stdin(snapshot).output();
     let Output { status, stdout, stderr } = output.with_context(|| format!("cannot run `{release}`"))?;
@@ -28,8 +37,9 @@ pub(crate) fn ask(genesis: &Path, state: &State, amendment: &Amendment) -> Resul
 
 /// Takes the snapshot over as a node would, and gives its books. A node must take over any state, so this is the only
 /// place that can warn of a bad moment for it.
-pub fn answer(federation: &Federation, snapshot: &[u8]) -> Result<String> {
-    let state = federation.opening_state()?.restore(snapshot)?;
+pub fn answer(federation: &Federation, input: &[u8]) -> Result<String> {
+    let (snapshot, pages) = split(input).ok_or(BadSnapshot::Damaged)?;
+    let state = federation.opening_state()?.restore_with(snapshot, pages)?;
     state.volume().rules.check()?;
     ensure!(state.recount(), "the converted books differ from a recount of accounts and coins");
     ensure!(!state.is_halted(), "the federation is halted; vote to resume first");
@@ -44,6 +54,18 @@ pub fn answer(federation: &Federation, snapshot: &[u8]) -> Result<String> {
         eprintln!("{txid} is in flight without a hook, so no sponsor could raise its fee");
     }
     Ok(books(&state))
+}
+
+fn split(mut input: &[u8]) -> Option<(&[u8], Vec<Page>)> {
+    let mut pages = Vec::new();
+    for _ in page::named_in(input)? {
+        let (rest, length) = input.split_last_chunk()?;
+        let (rest, page) = rest.split_at(rest.len().checked_sub(u32::from_be_bytes(*length) as usize)?);
+        pages.push(Page::new(page));
+        input = rest;
+    }
+    pages.reverse();
+    Some((input, pages))
 }
 
 fn books(state: &State) -> String {

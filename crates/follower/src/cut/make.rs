@@ -153,8 +153,7 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     }
     let supposed = federation.supposing(&file)?;
     if parent.state.volumes().any(|volume| supposed.archived(volume).is_none()) {
-        let (checkpoint, bytes) = parent.encode();
-        federation.save_bookmark(checkpoint, &bytes)?;
+        federation.save_bookmark(&parent)?;
     }
     let drafts = Drafts::beside(&place)?;
     fs::copy(path, drafts.file("cut")).map_err(|error| Error::file(&place, error))?;

@@ -4,12 +4,7 @@
 //! The operator names the key that is active. A source's snapshot proves nothing, since it may be a liar's. It becomes a
 //! bookmark once the log after it shows that key's holders' [`Endorsement`].
 
-use std::{
-    cmp::Reverse,
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{cmp::Reverse, path::Path, slice, sync::Arc};
 
 use bulletin::Reader;
 use federation::{
@@ -17,10 +12,17 @@ use federation::{
     succession::Succession,
 };
 
-use super::{Snapshot, Store, blocking, source::Source, store};
+use super::{
+    Snapshot, Store, blocking, format,
+    source::{Gatherer, Source},
+    store,
+};
 use crate::{Error, Federation, genesis::patiently};
 
 const FOLDER: &str = "bookmarks";
+/// The most that is downloaded before anyone has vouched for it: some ten times a snapshot at the highest rate that the
+/// log carries. Pages do not count, so no number of accounts comes near it.
+const MAX_OFFERED_BYTES: u64 = 2 << 30;
 
 impl Federation {
     /// The bookmarks beside the genesis file, newest first.
@@ -42,21 +44,21 @@ impl Federation {
 
     /// The state in this bookmark, unless it is unreadable. It fails if another release must read it, and it blocks.
     pub fn read_bookmark(&self, bookmark: Checkpoint, opening: &State) -> Result<Option<Arc<State>>, Error> {
-        let file = fs::read(Store::at(self.beside_genesis(FOLDER)).path(bookmark)).unwrap_or_default();
-        match Snapshot::try_decode(bookmark, &file, opening) {
-            Err(BadSnapshot::Rules(other)) => Err(other.into()),
-            read => Ok(read.ok().map(|snapshot| snapshot.state)),
+        match Store::at(self.beside_genesis(FOLDER)).load(bookmark, None, opening) {
+            Ok(Err(BadSnapshot::Rules(other))) => Err(other.into()),
+            Ok(Ok(snapshot)) => Ok(Some(snapshot.state)),
+            _ => Ok(None),
         }
     }
 
     /// The bookmarks and the borrowed snapshots, newest first, each with whoever must have signed it.
-    pub(crate) fn starting_files(&self) -> Result<Vec<(Checkpoint, PathBuf, Option<Key>)>, Error> {
+    pub(crate) fn starting_files(&self) -> Result<Vec<(Checkpoint, Store, Option<Key>)>, Error> {
         let store = Store::at(self.beside_genesis(FOLDER));
-        let mut files: Vec<_> = self.bookmarks()?.into_iter().map(|it| (it, store.path(it), None)).collect();
+        let mut files: Vec<_> = self.bookmarks()?.into_iter().map(|it| (it, store.clone(), None)).collect();
         for (folder, signer) in &self.borrowed {
             // The node's disk may be lost, which costs only time.
             let store = Store::at(folder.clone());
-            files.extend(store.list().into_iter().flatten().map(|it| (it, store.path(it), *signer)));
+            files.extend(store.list().into_iter().flatten().map(|it| (it, store.clone(), *signer)));
         }
         files.sort_by_key(|(checkpoint, ..)| Reverse(*checkpoint));
         Ok(files)
@@ -76,17 +78,15 @@ impl Federation {
         wanted: impl Fn(Position) -> bool,
         opening: &State,
     ) -> Result<Option<Snapshot>, Error> {
-        for (checkpoint, path, signer) in
+        for (checkpoint, store, signer) in
             self.starting_files()?.into_iter().filter(|it| wanted(it.0.position))
         {
-            let file = fs::read(path).unwrap_or_default();
-            let bytes = store::authenticate(signer, checkpoint, &file).unwrap_or_default();
-            match Snapshot::try_decode(checkpoint, bytes, opening) {
+            match store.load(checkpoint, signer, opening).unwrap_or(Err(BadSnapshot::Damaged)) {
                 Ok(snapshot) if self.has_dropped(&snapshot.state) => {}
                 Ok(snapshot) => return Ok(Some(snapshot)),
                 Err(BadSnapshot::Rules(later)) if later.0.0 > RULES.0 => return Err(later.into()),
                 Err(_) => {
-                    tracing::warn!(%checkpoint, "a bookmark is unreadable, or is of another federation or an earlier release")
+                    tracing::warn!(%checkpoint, "a bookmark is unreadable, lacks a page, or is of another federation or an earlier release")
                 }
             }
         }
@@ -100,24 +100,33 @@ impl Federation {
     pub async fn add_bookmark(&self, url: &str, group_key: Key) -> Result<Checkpoint, Error> {
         let (federation, source) = (self.clone(), Source::new(url));
         let opening = Arc::new(blocking(move || federation.opening_state()).await?);
+        let store = Store::at(self.beside_genesis(FOLDER));
+        let mut gatherer = Gatherer::new(slice::from_ref(&source), Some(&store));
         for checkpoint in source.offers().await {
-            let Some((snapshot, bytes)) = source.snapshot(checkpoint, &opening).await else { continue };
-            let Ok(Some(head)) = self.head_if_endorsed(checkpoint, &snapshot.state, group_key).await else {
+            if checkpoint.bytes > MAX_OFFERED_BYTES {
+                tracing::warn!(%checkpoint, "a snapshot is refused, since it has more than {MAX_OFFERED_BYTES} bytes");
+                continue;
+            }
+            let Some(bytes) = source.snapshot(checkpoint).await else { continue };
+            let claimed =
+                format::split(checkpoint, &bytes).map(|(state, _)| opening.restore_without_accounts(state));
+            let Some(Ok(claimed)) = claimed else { continue };
+            let Ok(Some(head)) = self.head_if_endorsed(checkpoint, &claimed, group_key).await else {
                 continue;
             };
+            // Only now, since a liar's snapshot could name any number of pages.
+            let Some(snapshot) = gatherer.complete(checkpoint, bytes, &opening).await else { continue };
             if self.volume_ends_by(head, &snapshot).await? {
                 return Err(Error::OldBookmark { url: url.into(), volume: snapshot.state.volume().number });
             }
-            return self.save_bookmark(checkpoint, &bytes).map(|()| checkpoint);
+            return self.save_bookmark(&snapshot).map(|()| checkpoint);
         }
         Err(Error::NoBookmark(url.into()))
     }
 
-    pub(crate) fn save_bookmark(&self, checkpoint: Checkpoint, bytes: &[u8]) -> Result<(), Error> {
-        let folder = self.beside_genesis(FOLDER);
-        let path = Store::at(folder.clone()).path(checkpoint);
-        let saved = fs::create_dir_all(folder).and_then(|()| service::write_atomically(&path, bytes));
-        saved.map_err(|error| Error::file(path, error))
+    /// Puts a snapshot beside the genesis file. The caller must know it to be genuine.
+    pub fn save_bookmark(&self, snapshot: &Snapshot) -> Result<(), Error> {
+        Store::at(self.beside_genesis(FOLDER)).publish(snapshot)
     }
 
     /// Whether an amendment up to `head` ends the volume of this snapshot, which must be trusted.

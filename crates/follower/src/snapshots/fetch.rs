@@ -10,7 +10,10 @@ use federation::{Checkpoint, Position, RULES, State, succession::Succession};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 
-use super::{Snapshot, source::Source};
+use super::{
+    Snapshot, Store,
+    source::{Gatherer, Source},
+};
 use crate::{Error, Federation, Reader, anchor::Anchor, genesis::patiently};
 
 /// Sources keep only their newest few.
@@ -23,8 +26,9 @@ pub(super) async fn fetch(
     trusted: &Snapshot,
     limit: Position,
     opening: &Arc<State>,
-    is_node: bool,
+    store: Option<&Store>,
 ) -> Result<Option<Snapshot>, Error> {
+    let is_node = store.is_some();
     let urls = federation.recovery.iter().flat_map(|recovery| &recovery.sources);
     let mut sources: Vec<_> = urls.map(|url| Source::new(url)).collect();
     let is_wanted = |offer: &Checkpoint| trusted.state.position() < offer.position && offer.position <= limit;
@@ -34,9 +38,11 @@ pub(super) async fn fetch(
         return Ok(None);
     }
     sources.shuffle(&mut rand::thread_rng());
+    let mut gatherer = Gatherer::new(&sources, store);
     for checkpoint in signed_after(federation, trusted, is_wanted, is_node).await? {
         for source in &sources {
-            let Some((snapshot, _)) = source.snapshot(checkpoint, opening).await else { continue };
+            let Some(bytes) = source.snapshot(checkpoint).await else { continue };
+            let Some(snapshot) = gatherer.complete(checkpoint, bytes, opening).await else { break };
             // The reader would notice another branch too, but only once the node had this state in hand.
             let Some(hash) = wait(federation.hash_at(checkpoint.position), is_node).await else {
                 return Ok(None);

@@ -1,10 +1,11 @@
 //! A snapshot is the state's bytes, then the hash of the block that it reflects. Every node makes the same bytes
-//! at the same positions, and names the file by its [`Checkpoint`], so the name is also the checksum.
+//! at the same positions, and names the file by its [`Checkpoint`], so the name is also the checksum. It covers the
+//! state's [pages](federation::page) too, which are stored apart.
 
 use std::sync::Arc;
 
 use bulletin::Hash;
-use federation::{Checkpoint, Digest, Position, State, state::BadSnapshot};
+use federation::{Checkpoint, Digest, Position, State, page::Page, state::BadSnapshot};
 use sha2::{Digest as _, Sha256};
 
 use crate::anchor::Anchor;
@@ -31,26 +32,26 @@ impl Snapshot {
         (name(self.state.position(), &bytes), bytes)
     }
 
-    /// The snapshot that `checkpoint` names, if these are its bytes. Nothing is parsed before that is known.
-    pub fn decode(checkpoint: Checkpoint, bytes: &[u8], opening: &State) -> Option<Self> {
-        Self::try_decode(checkpoint, bytes, opening).ok()
-    }
-
-    /// The same, and why not.
-    pub(crate) fn try_decode(
+    /// The snapshot that `checkpoint` names, if these are its bytes and its pages.
+    pub fn decode(
         checkpoint: Checkpoint,
         bytes: &[u8],
+        pages: Vec<Page>,
         opening: &State,
     ) -> Result<Self, BadSnapshot> {
-        let named = bytes.split_last_chunk().filter(|_| name(checkpoint.position, bytes) == checkpoint);
-        let (state, hash) = named.ok_or(BadSnapshot::Damaged)?;
-        let snapshot = Self { state: Arc::new(opening.restore(state)?), hash: *hash };
+        let (state, hash) = split(checkpoint, bytes).ok_or(BadSnapshot::Damaged)?;
+        let snapshot = Self { state: Arc::new(opening.restore_with(state, pages)?), hash: *hash };
         if snapshot.state.position() == checkpoint.position {
             Ok(snapshot)
         } else {
             Err(BadSnapshot::Damaged)
         }
     }
+}
+
+/// The state's bytes and the block's hash, if `checkpoint` names these bytes. Nothing is parsed before that is known.
+pub(super) fn split(checkpoint: Checkpoint, bytes: &[u8]) -> Option<(&[u8], &Hash)> {
+    bytes.split_last_chunk().filter(|_| name(checkpoint.position, bytes) == checkpoint)
 }
 
 fn name(position: Position, bytes: &[u8]) -> Checkpoint {

@@ -1,6 +1,9 @@
-//! `GET /snapshots` lists checkpoints, one a line and newest first. `GET /snapshots/{checkpoint}` gives one.
+//! `GET /snapshots` lists checkpoints, one a line and newest first. `GET /snapshots/{checkpoint}` gives one,
+//! and `GET /pages/{hash}` a page that it names.
 //!
 //! A snapshot holds nothing that the public log does not.
+
+use std::path::PathBuf;
 
 use axum::{
     Router,
@@ -20,6 +23,7 @@ pub(crate) fn router(store: Store) -> Router {
     Router::new()
         .route("/snapshots", get(list))
         .route("/snapshots/{checkpoint}", get(download))
+        .route("/pages/{hash}", get(page))
         .with_state(store)
 }
 
@@ -30,6 +34,14 @@ async fn list(State(store): State<Store>) -> Result<String, StatusCode> {
 
 async fn download(State(store): State<Store>, Path(name): Path<String>) -> Result<Body, StatusCode> {
     let checkpoint = name.parse().map_err(|_| StatusCode::NOT_FOUND)?;
-    let file = File::open(store.path(checkpoint)).await.map_err(|_| StatusCode::NOT_FOUND)?;
+    send(store.path(checkpoint)).await
+}
+
+async fn page(State(store): State<Store>, Path(name): Path<String>) -> Result<Body, StatusCode> {
+    send(store.pages.path(name.parse().map_err(|_| StatusCode::NOT_FOUND)?)).await
+}
+
+async fn send(path: PathBuf) -> Result<Body, StatusCode> {
+    let file = File::open(path).await.map_err(|_| StatusCode::NOT_FOUND)?;
     Ok(Body::from_stream(ReaderStream::with_capacity(file, CHUNK_BYTES)))
 }

@@ -1,11 +1,20 @@
 //! Downloads from a replica's metrics port. Nothing that it says is trusted, and it is given only so much time and memory.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use federation::{Checkpoint, State};
+use federation::{
+    Checkpoint, Digest, State,
+    page::{self, Page},
+};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use reqwest::Client;
 
-use super::{Snapshot, blocking};
+use super::{Snapshot, Store, blocking, format};
 
 /// A source that is silent for this long is left.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -13,47 +22,56 @@ const SILENCE: Duration = Duration::from_secs(2);
 const MIN_BYTES_PER_S: u64 = 64 << 10;
 /// An honest source keeps four snapshots, and each name is about a hundred bytes.
 const MAX_LIST_BYTES: u64 = 1 << 10;
-/// Some ten times a snapshot at the highest rate that the log carries.
-const MAX_OFFERED_BYTES: u64 = 2 << 30;
+/// How many pages are on their way at once.
+const PAGES_AT_ONCE: usize = 4;
 
 pub(super) struct Source {
     url: String,
     client: Client,
+    /// The time that its pages have taken, and more for each that it failed to give.
+    cost: Mutex<Duration>,
 }
 
 impl Source {
     pub fn new(url: &str) -> Self {
         let client = Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build();
-        Self { url: url.into(), client: client.expect("a client without TLS needs nothing from the system") }
+        let client = client.expect("a client without TLS needs nothing from the system");
+        Self { url: url.into(), client, cost: Mutex::default() }
     }
 
     /// The snapshots that it claims to have, newest first.
     pub async fn offers(&self) -> Vec<Checkpoint> {
-        let list = self.download("snapshots", MAX_LIST_BYTES).await.unwrap_or_default();
+        let list = self.download("snapshots", MAX_LIST_BYTES, 1).await.unwrap_or_default();
         let names = String::from_utf8_lossy(&list);
-        let offers = names.lines().filter_map(|name| name.parse::<Checkpoint>().ok());
-        offers.filter(|offer| offer.bytes <= MAX_OFFERED_BYTES).collect()
+        names.lines().filter_map(|name| name.parse().ok()).collect()
     }
 
-    /// The snapshot with this name, and its bytes.
-    pub async fn snapshot(
-        &self,
-        checkpoint: Checkpoint,
-        opening: &Arc<State>,
-    ) -> Option<(Snapshot, Vec<u8>)> {
-        let bytes = self.download(&format!("snapshots/{checkpoint}"), checkpoint.bytes).await?;
-        let opening = Arc::clone(opening);
-        let decode =
-            move || Ok(Snapshot::decode(checkpoint, &bytes, &opening).map(|snapshot| (snapshot, bytes)));
-        let found = blocking(decode).await.ok()?;
+    /// The bytes that have this name.
+    pub async fn snapshot(&self, checkpoint: Checkpoint) -> Option<Vec<u8>> {
+        let bytes = self.download(&format!("snapshots/{checkpoint}"), checkpoint.bytes, 1).await?;
+        let check = move || Ok(format::split(checkpoint, &bytes).is_some().then_some(bytes));
+        let found = blocking(check).await.ok()?;
         if found.is_none() {
             tracing::warn!(source = self.url, %checkpoint, "a source sent other bytes than the checkpoint names");
         }
         found
     }
 
-    async fn download(&self, path: &str, max_bytes: u64) -> Option<Vec<u8>> {
-        let patience = SILENCE + Duration::from_secs(max_bytes / MIN_BYTES_PER_S);
+    async fn page(&self, name: Digest) -> Option<Page> {
+        let started = Instant::now();
+        let bytes = self.download(&format!("pages/{name}"), page::MAX_BYTES as u64, PAGES_AT_ONCE).await;
+        // A copy has no room to spare.
+        let page = bytes.map(|bytes| Page::new(&bytes[..])).filter(|page| page.name() == name);
+        if page.is_none() {
+            tracing::warn!(source = self.url, page = %name, "a source did not send a page, or sent other bytes");
+        }
+        *self.cost.lock() += started.elapsed() + if page.is_none() { SILENCE } else { Duration::ZERO };
+        page
+    }
+
+    /// So many downloads may share the link.
+    async fn download(&self, path: &str, max_bytes: u64, at_once: usize) -> Option<Vec<u8>> {
+        let patience = SILENCE + Duration::from_secs(max_bytes / MIN_BYTES_PER_S * at_once as u64);
         let request = self.client.get(format!("{}/{path}", self.url)).timeout(patience);
         let mut response = request.send().await.ok()?.error_for_status().ok()?;
         let mut bytes = Vec::new();
@@ -65,4 +83,55 @@ impl Source {
         }
         Some(bytes)
     }
+}
+
+/// Gathers the pages of snapshots whose names are trusted, so what it holds is bounded by a true state.
+pub(super) struct Gatherer<'a> {
+    sources: &'a [Source],
+    store: Option<&'a Store>,
+    /// A second try needs most of the same pages.
+    found: BTreeMap<Digest, Page>,
+}
+
+impl<'a> Gatherer<'a> {
+    pub fn new(sources: &'a [Source], store: Option<&'a Store>) -> Self {
+        Self { sources, store, found: BTreeMap::new() }
+    }
+
+    /// The snapshot with these bytes, unless nobody has one of its pages.
+    pub async fn complete(
+        &mut self,
+        checkpoint: Checkpoint,
+        bytes: Vec<u8>,
+        opening: &Arc<State>,
+    ) -> Option<Snapshot> {
+        let (names, sources, store) = (page::named_in(&bytes[..])?, self.sources, self.store);
+        let lacking: Vec<_> = names.iter().copied().filter(|name| !self.found.contains_key(name)).collect();
+        let mut pages =
+            stream::iter(lacking).map(|name| find(sources, store, name)).buffer_unordered(PAGES_AT_ONCE);
+        while let Some(page) = pages.next().await {
+            self.found.insert(page.as_ref()?.name(), page?);
+        }
+        let (pages, opening) =
+            (names.iter().map(|name| self.found[name].clone()).collect(), Arc::clone(opening));
+        blocking(move || Ok(Snapshot::decode(checkpoint, &bytes, pages, &opening).ok())).await.ok()?
+    }
+}
+
+/// Looks on the node's own disk, and then asks first the source that has cost least. So all get the same share of the
+/// time, and one that lies or stalls is seldom asked.
+async fn find(sources: &[Source], store: Option<&Store>, name: Digest) -> Option<Page> {
+    if let Some(pages) = store.map(|store| store.pages.clone())
+        && let Ok(Some(page)) = blocking(move || pages.read(name)).await
+    {
+        return Some(page);
+    }
+    let mut sources: Vec<_> = sources.iter().collect();
+    sources.sort_by_cached_key(|source| *source.cost.lock());
+    for source in sources {
+        if let Some(page) = source.page(name).await {
+            return Some(page);
+        }
+    }
+    None
 }

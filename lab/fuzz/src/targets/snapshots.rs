@@ -71,5 +71,6 @@ pub fn run(input: &[u8]) {
 fn snapshot((position, bytes): (Position, Vec<u8>)) -> Option<Snapshot> {
     let name =
         Checkpoint { position, bytes: bytes.len() as u64, digest: Digest(Sha256::digest(&bytes).into()) };
-    Snapshot::decode(name, &bytes, &STAGES[0].state)
+    federation::page::named_in(&bytes[..])?;
+    Snapshot::decode(name, &bytes, Vec::new(), &STAGES[0].state).ok()
 }
