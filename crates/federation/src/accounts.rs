@@ -161,6 +161,11 @@ impl Accounts {
         })
     }
 
+    /// Builds the index that the first use of an account would otherwise wait for. That takes a while, and clones share it.
+    pub fn prepare(&self) {
+        self.later.buckets();
+    }
+
     /// How many numbered addresses have been opened. They count from 1.
     pub fn addresses(&self) -> u32 {
         self.addresses
@@ -238,13 +243,5 @@ impl Accounts {
         self.owners.fill(&mut pages)?;
         self.later.fill(&mut pages)?;
         pages.next().is_none().then_some(())
-    }
-}
-
-#[cfg(feature = "unsigned-entries")]
-impl crate::State {
-    /// The accounts, for a benchmark that cannot wait for millions of transfers to pass through the log.
-    pub fn presumed_accounts(&mut self) -> &mut Accounts {
-        &mut self.accounts
     }
 }

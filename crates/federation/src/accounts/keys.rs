@@ -1,7 +1,7 @@
 //! The keys of the accounts that came after the founding, numbered from 0 in the order of their coming. The list only
 //! grows, so a full page never changes, and no choice of keys decides what goes where.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::
 
 /// One more byte of a key's hash, and then its number.
 type Hint = [u8; 5];
+/// A hash table whose buckets are copied on write. It points into the pages, and so holds no key a second time.
+type Buckets = OrdMap<u16, Arc<Vec<Hint>>>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Keys {
@@ -24,9 +26,9 @@ pub(super) struct Keys {
     pages: OrdMap<usize, Page>,
     /// Those that fill no page yet.
     newest: Vector<Key>,
-    /// A hash table whose buckets are copied on write. It points into the pages, and so holds no key a second time.
+    /// Built when it is first needed, since many a restored state is only looked at.
     #[serde(skip)]
-    buckets: OrdMap<u16, Arc<Vec<Hint>>>,
+    buckets: OnceLock<Buckets>,
 }
 
 impl Keys {
@@ -44,7 +46,7 @@ impl Keys {
 
     pub fn number(&self, key: &Key) -> Option<u32> {
         let (bucket, [wanted, ..]) = hint(&key.0, 0);
-        let likely = self.buckets.get(&bucket)?.iter().filter(|[tag, ..]| *tag == wanted);
+        let likely = self.buckets().get(&bucket)?.iter().filter(|[tag, ..]| *tag == wanted);
         likely.map(|[_, number @ ..]| u32::from_le_bytes(*number)).find(|it| self.get(*it) == Some(*key))
     }
 
@@ -52,7 +54,8 @@ impl Keys {
     pub fn push(&mut self, key: Key) -> u32 {
         let number = self.count();
         let (bucket, hint) = hint(&key.0, number);
-        let bucket = self.buckets.entry(bucket).or_default();
+        self.buckets();
+        let bucket = self.buckets.get_mut().expect("they are built").entry(bucket).or_default();
         *bucket = Arc::new([&bucket[..], &[hint]].concat());
         self.newest.push_back(key);
         self.fold();
@@ -76,14 +79,15 @@ impl Keys {
         let filled = (0..self.pages.len()).map(|place| Some((place, pages.next().filter(fits)?)));
         self.pages = filled.collect::<Option<_>>()?;
         self.fold();
-        if self.count() > 0 {
-            self.index();
-        }
         Some(())
     }
 
+    pub fn buckets(&self) -> &Buckets {
+        self.buckets.get_or_init(|| if self.count() > 0 { self.index() } else { Buckets::new() })
+    }
+
     /// Counts first, so that no bucket has room to spare.
-    fn index(&mut self) {
+    fn index(&self) -> Buckets {
         let hints = || {
             let paged = self.pages().flat_map(|page| page.bytes().as_chunks().0);
             let keys = paged.chain(self.newest.iter().map(|key| &key.0));
@@ -94,7 +98,7 @@ impl Keys {
         let mut buckets: Vec<_> = sizes.into_iter().map(|size| Vec::with_capacity(size as usize)).collect();
         hints().for_each(|(bucket, hint)| buckets[usize::from(bucket)].push(hint));
         let used = (0..=u16::MAX).zip(buckets).filter(|(_, hints)| !hints.is_empty());
-        self.buckets = used.map(|(bucket, hints)| (bucket, Arc::new(hints))).collect();
+        used.map(|(bucket, hints)| (bucket, Arc::new(hints))).collect()
     }
 }
 

@@ -101,7 +101,7 @@ impl Federation {
         let (federation, source) = (self.clone(), Source::new(url));
         let opening = Arc::new(blocking(move || federation.opening_state()).await?);
         let store = Store::at(self.beside_genesis(FOLDER));
-        let mut gatherer = Gatherer::new(slice::from_ref(&source), Some(&store));
+        let mut gatherer = Gatherer::new(slice::from_ref(&source), Some(&store), &opening);
         for checkpoint in source.offers().await {
             if checkpoint.bytes > MAX_OFFERED_BYTES {
                 tracing::warn!(%checkpoint, "a snapshot is refused, since it has more than {MAX_OFFERED_BYTES} bytes");

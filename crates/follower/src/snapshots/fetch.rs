@@ -38,7 +38,7 @@ pub(super) async fn fetch(
         return Ok(None);
     }
     sources.shuffle(&mut rand::thread_rng());
-    let mut gatherer = Gatherer::new(&sources, store);
+    let mut gatherer = Gatherer::new(&sources, store, &trusted.state);
     for checkpoint in signed_after(federation, trusted, is_wanted, is_node).await? {
         for source in &sources {
             let Some(bytes) = source.snapshot(checkpoint).await else { continue };

@@ -94,8 +94,9 @@ pub(super) struct Gatherer<'a> {
 }
 
 impl<'a> Gatherer<'a> {
-    pub fn new(sources: &'a [Source], store: Option<&'a Store>) -> Self {
-        Self { sources, store, found: BTreeMap::new() }
+    /// It shares the pages of `known`, which are most of a later state's.
+    pub fn new(sources: &'a [Source], store: Option<&'a Store>, known: &State) -> Self {
+        Self { sources, store, found: known.pages().map(|page| (page.name(), page.clone())).collect() }
     }
 
     /// The snapshot with these bytes, unless nobody has one of its pages.
