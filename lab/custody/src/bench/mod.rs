@@ -2,6 +2,7 @@
 
 mod addresses;
 mod decade;
+mod growth;
 mod handover;
 mod ledger;
 mod recovery;
@@ -25,6 +26,8 @@ pub enum Command {
     Recovery(Box<recovery::Args>),
     /// Live through ten years of rotations and amendments under load, until no founder is left.
     Decade(Box<decade::Args>),
+    /// Measure what millions of depositors, a flood of dust and many rotations cost the nodes.
+    Growth(Box<growth::Args>),
 }
 
 pub fn run(command: Command) -> anyhow::Result<()> {
@@ -34,6 +37,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Signing(args) => signing::run(args),
         Command::Recovery(args) => recovery::run(*args),
         Command::Decade(args) => decade::run(*args),
+        Command::Growth(args) => growth::run(*args),
         Command::Vault(args) => vault::run(args),
         Command::Ledger(args) => ledger::run(args),
     }

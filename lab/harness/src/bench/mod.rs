@@ -2,6 +2,7 @@
 
 pub mod addresses;
 pub mod decade;
+pub mod growth;
 pub mod handover;
 pub mod ledger;
 pub mod recovery;

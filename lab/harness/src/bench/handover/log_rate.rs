@@ -19,7 +19,7 @@ pub struct LogRate {
 
 impl LogRate {
     /// A reader is shown only entries, so the rest is measured by the size of an export.
-    pub(super) async fn between(devnet: &Devnet, start: &Tally, end: &Tally) -> Result<Self> {
+    pub(crate) async fn between(devnet: &Devnet, start: &Tally, end: &Tally) -> Result<Self> {
         let since_start =
             |(kind, bytes): (&&'static str, &u64)| (*kind, bytes - start.bytes.get(kind).unwrap_or(&0));
         let mut bytes: BTreeMap<_, _> = end.bytes.iter().map(since_start).filter(|(_, it)| *it > 0).collect();

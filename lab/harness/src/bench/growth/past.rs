@@ -1,0 +1,81 @@
+//! The past that the benchmark gives its federation.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bitcoin::TxOut;
+use federation::{
+    Amount, Height, State, Timestamp,
+    accounts::{Accounts, MAX_CHANGES},
+};
+use follower::{Reader, snapshots::Snapshot};
+use rand::seq::SliceRandom;
+use tokio::task::block_in_place;
+
+use crate::{Depositors, Devnet, Recorder, Role, depositors::BUSY_ACCOUNTS, patiently};
+
+/// The busy accounts, and one that has all the rest of the money.
+pub(super) const FOUNDERS: u64 = BUSY_ACCOUNTS + 1;
+pub(super) const DUST: Amount = Amount::from_sat(330);
+const DUST_PER_TRANSACTION: usize = 1_000;
+/// With its share of the transaction.
+const DUST_VBYTES: usize = 44;
+
+/// Opens the depositors' accounts before any signer has run, and gives the state at position 0 that has them.
+///
+/// Millions of transfers would take the log hours. So they are made here, and nodes get the result as a bookmark of block 1.
+pub(super) async fn let_join(devnet: &Devnet, depositors: Depositors, with_addresses: bool) -> Result<State> {
+    let federation = devnet.federation();
+    let founded = federation.opening_state()?.accounts().clone();
+    let accounts = block_in_place(|| share_out(founded, depositors, with_addresses))?;
+    let opening = State::new(&federation.genesis, accounts);
+    devnet.start_together(&devnet.names(Role::Bulletin))?;
+    let first = patiently("the first block", async { Ok(Reader::new(federation).next().await?) }).await?;
+    let mut state = opening.clone();
+    state.apply(&first.hash, Timestamp(first.timestamp_ms), federation::volume::size_of(&first.entries), []);
+    block_in_place(|| {
+        federation.save_bookmark(&Snapshot { state: Arc::new(state), hash: first.hash })?;
+        devnet.down()
+    })?;
+    Ok(opening)
+}
+
+/// The last founder pays every newcomer. Some then pay others, so that as many changes wait to be folded as ever can.
+fn share_out(mut accounts: Accounts, depositors: Depositors, with_addresses: bool) -> Result<Accounts> {
+    let keys = depositors.accounts();
+    let (payer, later) = keys[BUSY_ACCOUNTS as usize..].split_first().expect("there are founders");
+    let share = accounts.balance(payer).unwrap_or_default() / later.len() as u64;
+    anyhow::ensure!(share > DUST, "so many depositors need more coins");
+    for account in later {
+        accounts.debit(*payer, share);
+        accounts.credit(*account, share);
+        if with_addresses {
+            accounts.open_address(*account);
+        }
+    }
+    let anyone = || *later.choose(&mut rand::thread_rng()).expect("someone has joined");
+    for _ in 0..later.len().min(2 * MAX_CHANGES) {
+        accounts.debit(anyone(), Amount::ONE_SAT);
+        accounts.credit(anyone(), Amount::ONE_SAT);
+    }
+    Ok(accounts)
+}
+
+/// Pays the vault dust without a memo, in full blocks, and returns once all of it has settled.
+pub(super) async fn send_dust(devnet: &Devnet, recorder: &Recorder, count: usize) -> Result<()> {
+    let (state, ledger) = (recorder.state(), devnet.ledger());
+    let script_pubkey = state.active().context("no key is active")?.group_key.script();
+    let outputs = vec![TxOut { value: DUST, script_pubkey }; count];
+    for block in outputs.chunks((state.params().block_vbytes as usize / DUST_VBYTES).max(1)) {
+        let mut transactions = Vec::new();
+        for outputs in block.chunks(DUST_PER_TRANSACTION) {
+            transactions.push(ledger.pay(outputs, false).await?);
+        }
+        ledger.client().generate_block(&ledger::sim::nobody(), &transactions).await?;
+        // Blocks come one at a time, as Bitcoin's do.
+        let tip = Height(ledger.client().get_blockchain_info().await?.blocks.into());
+        ledger.mine(state.params().confirmation_depth as u32).await?;
+        recorder.wait_for("the dust to settle", |state| state.settled_height() >= tip).await?;
+    }
+    Ok(())
+}
