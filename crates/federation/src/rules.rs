@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 pub const RULES: Rules = Rules(3);
 
 /// A version of the rules.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(transparent)]
 pub struct Rules(pub u32);
 

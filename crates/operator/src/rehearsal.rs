@@ -20,11 +20,7 @@ use follower::Federation;
 pub(crate) fn ask(genesis: &Path, state: &State, amendment: &Amendment) -> Result<String> {
     let (release, last) = (amendment.rules.release(), state.amended(amendment));
     let mut snapshot = tempfile::tempfile()?;
-    snapshot.write_all(&last.snapshot())?;
-    for page in last.pages() {
-        snapshot.write_all(page.bytes())?;
-        snapshot.write_all(&(page.bytes().len() as u32).to_be_bytes())?;
-    }
+    write_question(&last, &mut snapshot)?;
     snapshot.rewind()?;
     let output = Command::new(&release).arg("rehearse").arg(genesis).stdin(snapshot).output();
     let Output { status, stdout, stderr } = output.with_context(|| format!("cannot run `{release}`"))?;
@@ -33,6 +29,16 @@ pub(crate) fn ask(genesis: &Path, state: &State, amendment: &Amendment) -> Resul
     let (ours, theirs) = (books(&last), String::from_utf8_lossy(&stdout));
     ensure!(theirs.trim() == ours, "`{release}` turns the books {ours} into {}", theirs.trim());
     Ok(format!("`{release}` converts today's state, and finds the same books"))
+}
+
+/// Writes the command's input.
+pub fn write_question(state: &State, input: &mut impl Write) -> Result<()> {
+    input.write_all(&state.snapshot())?;
+    for page in state.pages() {
+        input.write_all(page.bytes())?;
+        input.write_all(&(page.bytes().len() as u32).to_be_bytes())?;
+    }
+    Ok(())
 }
 
 /// Takes the snapshot over as a node would, and gives its books. A node must take over any state, so this is the only

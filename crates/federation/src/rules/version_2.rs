@@ -100,6 +100,7 @@ impl State {
 
 #[derive(Serialize, Deserialize)]
 struct State {
+    #[serde(skip_serializing)]
     rules: Rules,
     id: Digest,
     network: Network,
@@ -359,3 +360,20 @@ struct Planner {
 
 /// Its key, inputs, payments, fee rate, whether it was prepaid, its size, its surplus, and two times.
 type Batch = (Epoch, Vec<Coin>, Vec<Payment>, u64, bool, [u64; 3], [u64; 3]);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{accounts::MAX_CHANGES, page::SLOTS};
+
+    #[test]
+    fn many_later_accounts_are_folded_into_pages() {
+        let account = |sats: u64| (Key(Digest::of("account", &sats).0), sats);
+        let later: Vec<_> = (0..(MAX_CHANGES + SLOTS + 1) as u64).map(account).collect();
+        let old = Accounts { changed: Vec::new(), later, total: Amount::ZERO, refusals: Vec::new() };
+        let mut new: crate::accounts::Accounts = postcard::from_bytes(&crate::encode(&old)).unwrap();
+        new.fill(&Default::default(), Vec::new()).unwrap();
+        assert_eq!(new.pages().count(), 2 + old.later.len() / SLOTS);
+        assert!(old.later.iter().all(|(key, sats)| new.balance(key) == Some(Amount::from_sat(*sats))));
+    }
+}

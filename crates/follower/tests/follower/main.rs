@@ -15,6 +15,7 @@ mod forger;
 mod forks;
 mod late_answers;
 mod member;
+mod pages;
 mod present;
 mod records;
 mod restart;

@@ -27,7 +27,7 @@ pub async fn source(files: Vec<(Checkpoint, Vec<u8>)>, otherwise: Vec<u8>) -> St
 }
 
 /// Puts a member's word for a checkpoint on the log. A starting node reads only up to the head, so this waits for that.
-async fn sign(site: &Site, member: &Member, checkpoint: Checkpoint) {
+pub async fn sign(site: &Site, member: &Member, checkpoint: Checkpoint) {
     let position = site.say(&member.identity, Statement::Checkpoint(checkpoint)).await;
     let cluster = site.federation.cluster();
     patiently(async { while cluster.certified_height().await < Some(position.0) {} }).await;

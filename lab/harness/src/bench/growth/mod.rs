@@ -1,5 +1,5 @@
 //! The growth benchmark: what a long past costs. One federation gets millions of later depositors, many rotations and
-//! a flood of dust. It then takes snapshots, restarts a signer and wipes it, all under load, and at last it idles.
+//! a flood of dust. It then takes snapshots, restarts a signer and wipes it, all under load.
 
 mod past;
 
@@ -21,12 +21,8 @@ use tokio::{
 
 use super::{handover::LogRate, percentile, size_of_folder};
 use crate::{
-    Depositors, Devnet, Options, Recorder, Role,
-    check::Violation,
-    devnet::{Amendment, Metrics},
-    eventually,
-    history::Wait,
-    load::Profile,
+    Depositors, Devnet, Options, Recorder, Role, check::Violation, devnet::Metrics, eventually,
+    history::Wait, load::Profile,
 };
 
 const MIB: f64 = (1 << 20) as f64;
@@ -135,9 +131,11 @@ pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(Str
         report.failures.push(format!("the gateway lists {} deposits of dust", listed.len()));
     }
 
-    say("idling".into());
-    report.idle_log_mb_per_day = idle(devnet, recorder, plan.idle_seconds).await?;
     note_peak(devnet, &mut report).await?;
+    block_in_place(|| devnet.down())?;
+
+    say("letting a federation idle".into());
+    report.idle_log_mb_per_day = idle(binary, &options, plan.idle_seconds).await?;
     Ok(Report { correct: report.violations.is_empty() && report.failures.is_empty(), ..report })
 }
 
@@ -243,13 +241,13 @@ async fn next_snapshot(recorder: &Recorder, has_run_dry: impl Fn() -> bool) -> R
     Ok(last.1 as f64)
 }
 
-/// Slows the ledger to Bitcoin's pace, and gives the log's megabytes a day. However short the time, it has one ledger block.
-async fn idle(devnet: &Devnet, recorder: &Recorder, seconds: u64) -> Result<f64> {
-    let params = [("block_interval_ms".into(), BITCOIN_BLOCK_MS)].into();
-    let carried = devnet.amend(Amendment { params, ..Amendment::default() }).await?;
-    devnet.ledger().mining(BITCOIN_BLOCK_MS).await?;
-    let is_idle = |state: &State| state.position() > carried.position && state.reports_seldom();
-    recorder.wait_for("the log to idle", is_idle).await?;
+/// The megabytes a day of a log whose ledger has Bitcoin's pace. No vote can change that, and forty rotations would take
+/// days at it, so this is a federation of its own. However short the time, it has one ledger block.
+async fn idle(binary: &Path, options: &Options, seconds: u64) -> Result<f64> {
+    let options = Options { coins: Options::default().coins, ..options.clone() };
+    let devnet = &Devnet::temporary(binary, &options.with("block_interval_ms", BITCOIN_BLOCK_MS)).await?;
+    let recorder = Recorder::start(devnet).await?;
+    recorder.wait_for("the log to idle", State::reports_seldom).await?;
     let start = recorder.log_tally();
     devnet.ledger().mine(1).await?;
     sleep(Duration::from_secs(seconds)).await;
