@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, s
 
 use axum::{Router, http::Uri};
 use federation::{
-    Amount, Digest, Params, Position, Request, RequestId, State, Timestamp,
+    Amount, Digest, FeeRate, Params, Position, Request, RequestId, State, Timestamp,
     page::{MAX_BYTES, Page, SLOTS},
     settlement::Memo,
 };
@@ -23,13 +23,14 @@ const SNAPSHOT_INTERVAL: u64 = 2_000;
 
 /// A log on which transfers have opened two pages of accounts, and a snapshot after that.
 async fn crowd() -> (Site, bulletin::Replica, Snapshot, [Page; 2]) {
-    let mut params = Params {
+    let params = Params {
+        max_fee_rate: FeeRate::per_vb(1),
+        min_deposit: Amount::from_sat(1_000),
         snapshot_interval: SNAPSHOT_INTERVAL,
         phase_deadline_ms: 90_000,
         withdrawal_fee: Amount::ONE_SAT,
         ..Params::default()
     };
-    params.min_deposit = params.least_min_deposit().max(Amount::ONE_SAT);
     let (amount, site) = (params.min_deposit, Site::with(params));
     let replica = site.corrupt_replica("b1");
     site.make_key(&site.founder).await;
