@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bitcoin::TxOut;
 use federation::{
     Amount, Height, State, Timestamp,
@@ -16,6 +16,8 @@ use crate::{Depositors, Devnet, Recorder, Role, depositors::BUSY_ACCOUNTS, patie
 
 /// The busy accounts, and one that has all the rest of the money.
 pub(super) const FOUNDERS: u64 = BUSY_ACCOUNTS + 1;
+/// The rich have half of the money. Every page has one, and is as wide as that balance needs.
+const RICH_ONE_IN: usize = 10_000;
 pub(super) const DUST: Amount = Amount::from_sat(330);
 const DUST_PER_TRANSACTION: usize = 1_000;
 /// With its share of the transaction.
@@ -44,9 +46,11 @@ pub(super) async fn let_join(devnet: &Devnet, depositors: Depositors, with_addre
 fn share_out(mut accounts: Accounts, depositors: Depositors, with_addresses: bool) -> Result<Accounts> {
     let keys = depositors.accounts();
     let (payer, later) = keys[BUSY_ACCOUNTS as usize..].split_first().expect("there are founders");
-    let share = accounts.balance(payer).unwrap_or_default() / later.len() as u64;
-    anyhow::ensure!(share > DUST, "so many depositors need more coins");
-    for account in later {
+    let half = accounts.balance(payer).unwrap_or_default() / 2;
+    let (share, fortune) = (half / later.len() as u64, half / later.len().div_ceil(RICH_ONE_IN) as u64);
+    ensure!(share > DUST, "so many depositors need more coins");
+    for (index, account) in later.iter().enumerate() {
+        let share = if index % RICH_ONE_IN == 0 { fortune } else { share };
         accounts.debit(*payer, share);
         accounts.credit(*account, share);
         if with_addresses {
