@@ -30,8 +30,12 @@ A record may land on disk beyond the stated anchor, so a frozen signer vouches f
 - By reading: one replica's word of a cut outranked a fork among the alarms, so a liar could hide the fork.
 - The test of rival cuts failed once, by its own fault: it wrote the second cut from a signer that had taken the first. The product refused, rightly.
 
+Four planted errors were each caught by one test: a tally that ignores the term, no check of the relief, no deletion of the dropped branch, and no fetch of rot.
+The outside parser read the exports of all seven tests on real processes, with every block sound. That was done by hand, and no test repeats it.
+
 ## What is left
 
+- Only small logs were cut. A file holds every volume of its term that the signer has, and each check of it verifies every certificate, while the federation waits. For volumes of gigabytes that will take many minutes.
 - No test has a block that really panics, since we know of none. One shows that no dropped block is applied again.
 - A replica or gateway that restarts knows of a relief only once its snapshot does.
 - A replica stores the blocks that it had ordered beyond the cut, as it does beyond an amendment. They are void.
