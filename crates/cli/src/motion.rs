@@ -166,6 +166,11 @@ enum NewAction {
         /// Its transaction [default: the only lost one].
         txid: Option<Txid>,
     },
+    /// Give up for good a retired key whose holders left without bequeathing it. Deposits to it are lost.
+    Forfeit {
+        /// The key's epoch.
+        epoch: u64,
+    },
 }
 
 #[derive(clap::Args)]
@@ -228,6 +233,7 @@ impl NewAction {
             Self::Disburse { account, amount } => {
                 Action::Disburse { account, amount: Amount::from_sat(amount) }
             }
+            Self::Forfeit { epoch } => Action::Forfeit { epoch: federation::Epoch(epoch) },
             Self::Pass { txid } => Action::Pass { txid },
             Self::Abandon { txid } => motion::abandon(state, txid)?,
         })

@@ -34,7 +34,7 @@ impl State {
             Statement::Dealing { ceremony, .. } => self.ceremony(*ceremony)?.basis([]),
             Statement::Escrow { ceremony, .. } => {
                 let ceremony = self.ceremony(*ceremony)?;
-                ceremony.basis([ceremony.dealing_digests.get(&ceremony.committee.member(author)?)])
+                ceremony.basis([ceremony.dealing_digests.get(&ceremony.dealers().member(author)?)])
             }
             Statement::Verdict { ceremony, findings, complaints } => {
                 let ceremony = self.ceremony(*ceremony)?;

@@ -86,7 +86,7 @@ impl State {
     /// A quorum is of one term, so members who have since moved to another wait for a poll.
     pub fn confirms_by_signing(&self, epoch: Epoch, planned_in: Term) -> impl Fn(&Key) -> bool {
         let is_own_term = planned_in == self.term();
-        let threshold = self.epoch(epoch).map_or(0, |record| record.committee.threshold);
+        let threshold = self.epoch(epoch).map_or(0, |_| self.holders(epoch).committee.threshold);
         let confirmers: Vec<_> = self.confirmers().collect();
         let stands_for_all = is_own_term && confirmers.iter().all(|it| it.threshold <= threshold);
         move |identity| stands_for_all && confirmers.iter().all(|it| it.member(identity).is_some())

@@ -297,6 +297,7 @@ impl State {
         if self.running_ceremony().is_some() {
             self.abort_ceremony(AbortReason::Cut);
         }
+        self.abort_bequest(AbortReason::Cut);
         self.sheets.want_none();
         self.carried_amendment = Some(Arc::new(cut.amendment()));
         self.end_block(hash)

@@ -136,13 +136,15 @@ impl Request {
     }
 }
 
-/// Whether these bytes claim to be a statement other than a report, a chunk or a transaction's signatures, by the variant's number.
+/// Whether these bytes claim to be a statement other than a report, a chunk, a transaction's signatures or a step in a
+/// bequest, by the variant's number and the field after it.
 pub(crate) fn concerns_succession(bytes: &[u8]) -> bool {
-    const REPORT: u8 = 6;
-    const CHUNK: u8 = 7;
-    const SIGNED: u8 = 10;
-    bytes.first() == Some(&(Kind::Statement as u8))
-        && !matches!(bytes.get(BODY_AT), None | Some(&(REPORT | CHUNK | SIGNED)))
+    const OF_MONEY: [u8; 3] = [6, 7, 10];
+    const OF_CEREMONIES: [u8; 5] = [2, 3, 4, 5, 9];
+    let Some((variant, fields)) = bytes.get(BODY_AT..).and_then(<[u8]>::split_first) else { return false };
+    let names_a_bequest = || postcard::from_bytes(fields).is_ok_and(CeremonyId::is_bequest);
+    bytes[0] == Kind::Statement as u8
+        && !(OF_MONEY.contains(variant) || OF_CEREMONIES.contains(variant) && names_a_bequest())
 }
 
 fn frame(kind: u8, author: &Key, signature: &Signature, body: &[u8]) -> Vec<u8> {

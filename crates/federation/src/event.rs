@@ -57,7 +57,7 @@ pub enum Event {
     /// Alarm: a member proved, once the key was fixed, that `dealer` gave it a bad share. An honest member has the
     /// right one from the dealer's escrow.
     DealerCheated { ceremony: CeremonyId, member: String, dealer: String },
-    /// Nothing that was credited is left under this epoch's key. Its operators may leave once no held deposit needs them.
+    /// Nothing that was credited is left under this epoch's key. Its operators may leave once they have bequeathed it.
     Retired { epoch: Epoch },
 
     /// A ledger block is settled. The events that it causes follow.
@@ -173,6 +173,19 @@ pub enum Event {
         number: crate::AddressNumber,
         #[schema(value_type = u64)]
         fee: Amount,
+    },
+
+    /// The members of epoch `holders` are to reshare a retired epoch's key to those of epoch `heirs`.
+    BequestStarted { epoch: Epoch, holders: Epoch, heirs: Epoch },
+    /// That has failed, and will be tried again unless the key is forfeited.
+    BequestFailed { epoch: Epoch, reason: AbortReason, failed: Vec<String> },
+    /// The heirs have proven their shares, and sign for this key from now on. The `liars` were caught on the way.
+    Inherited { epoch: Epoch, heirs: Epoch, liars: Vec<String> },
+    /// The custodians have given up a retired epoch's key, and with it these moves. Deposits to it are lost.
+    Forfeited {
+        epoch: Epoch,
+        #[schema(value_type = Vec<String>)]
+        cancelled: Vec<Txid>,
     },
 }
 

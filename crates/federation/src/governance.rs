@@ -104,6 +104,10 @@ pub enum Objection {
     Halted,
     #[error("the reserve can disburse from 1 to {} sat now, and keep its floor and what it owes", .0.to_sat())]
     Reserve(Amount),
+    #[error("only a key that awaits a bequest can be forfeited, and epoch {0} has none")]
+    NotForfeitable(Epoch),
+    #[error("the key of epoch {0} has more than held deposits to spend, or may have after a reorganisation")]
+    NotEmptied(Epoch),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -218,6 +222,7 @@ impl State {
             }
             Action::ReleaseLate(_) => require(!self.is_halted(), Objection::Halted),
             Action::ReleaseDust(all) => self.check_dust(all),
+            Action::Forfeit { epoch } => self.check_forfeit(*epoch),
             Action::Pass { txid } => {
                 let flight = self.vault.flight_of(txid);
                 require(flight.is_some_and(|flight| flight.holds_back_payouts()), Objection::NoPayout)
@@ -306,6 +311,7 @@ impl State {
             }
             Action::ReleaseLate(height) => self.late_through = height,
             Action::ReleaseDust(all) => all.iter().for_each(|dust| self.release_dust(dust)),
+            Action::Forfeit { epoch } => self.forfeit(epoch),
             Action::Pass { txid } => self.pass(txid),
             Action::Abandon { txid } => self.abandon(txid),
             Action::Disburse { account, amount } => self.disburse(account, amount),

@@ -95,7 +95,8 @@ impl State {
     pub(crate) fn note_activity(&mut self, events: &[Event]) {
         let is_routine =
             |it: &Event| matches!(it, Event::BlockSettled { .. } | Event::CheckpointSigned { .. });
-        if self.running_ceremony().is_some() || !events.iter().all(is_routine) {
+        let is_bequeathing = self.running_bequest().is_some_and(|running| running.began.is_some());
+        if self.running_ceremony().is_some() || is_bequeathing || !events.iter().all(is_routine) {
             self.idleness.busy_at = self.uptime;
         }
     }

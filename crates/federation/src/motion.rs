@@ -43,6 +43,8 @@ pub enum Action {
     ReleaseLate(Height),
     /// As `Release`, for held deposits of which the state has no record.
     ReleaseDust(Vec<crate::dust::Dust>),
+    /// Gives up for good a retired epoch's key, whose holders have not bequeathed it. Deposits to it are lost.
+    Forfeit { epoch: Epoch },
 }
 
 impl Action {

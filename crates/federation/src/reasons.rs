@@ -122,4 +122,6 @@ pub enum AbortReason {
     NoKey,
     /// The log was cut while it ran. No member is blamed.
     Cut,
+    /// It was a bequest, and gave way to a rotation. No member is blamed.
+    Rotation,
 }

@@ -1,14 +1,14 @@
 //! When an old key is no longer needed, and what becomes of money that reaches it later.
 //!
 //! An epoch **retires** once no rewind within `seasoning_blocks` can bring it a coin that we owe to an account. It waits
-//! for no held deposit, since anyone can pay an old address for ever. Its operators do: they are told to leave only once
-//! the key has no [`Need`] left. So a stranger can prolong that advice, and nothing else.
+//! for no held deposit, since anyone can pay an old address for ever. Nor does it wait for its [bequests](crate::bequests),
+//! though its operators do.
 //!
-//! A retired key's members no longer report, and may be gone. So whatever lies under it is **frozen**, and covers no debt.
+//! A retired committee no longer reports, and may be gone. So whatever only it can spend is **frozen**, and covers no debt.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bitcoin::{Amount, OutPoint, Txid};
+use bitcoin::{Amount, Txid};
 
 use crate::{
     Epoch, Event, Height, Planned, State,
@@ -17,23 +17,6 @@ use crate::{
     epochs::{EpochRecord, EpochState},
     vault::{Flight, Route},
 };
-
-/// What a retired key is still needed for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Need {
-    /// To move this held deposit.
-    Held(OutPoint),
-    /// To sign or send this transaction, or to hand on what it brings.
-    Flight(Txid),
-    /// To sweep coins that have reached it since it retired.
-    Coins,
-    /// To sweep what this transaction from a lost block brings, if it returns.
-    Orphan(Txid),
-    /// To send its last spend again if a rewind undoes that, until this height has settled.
-    Seasoning(Height),
-    /// A halt may be about to undo its last spend.
-    Halt,
-}
 
 impl State {
     /// The flights that an epoch cannot retire without, oldest first.
@@ -75,52 +58,24 @@ impl State {
         };
         for epoch in self.epochs().filter(emptied).map(|record| record.epoch).collect::<Vec<_>>() {
             self.epochs.retire(epoch, self.now);
+            self.bequests.retired_at = self.position;
             self.emit(Event::Retired { epoch });
         }
     }
 
     /// The settled height at which this block will have seasoned, unless it has.
-    fn seasons_until(&self, block: Height) -> Option<Height> {
+    pub(crate) fn seasons_until(&self, block: Height) -> Option<Height> {
         Some(block + self.params.seasoning_blocks).filter(|until| *until > self.settled_height())
     }
 
-    /// All that we know retired keys to be needed for. It leaves out abandoned deposits, and coins that are not worth moving.
-    pub fn needs_of_retired_keys(&self) -> Vec<(Epoch, Need)> {
-        let (vault, least) = (&self.vault, self.least_worth_moving());
-        let held = self.held.to_move.iter().rev().take_while(|coin| coin.amount >= least);
-        let held = held.filter(|coin| !vault.is_abandoned(&coin.outpoint.txid)).filter_map(|coin| {
-            Some((self.epoch_of(self.held.get(&coin.outpoint)?.key)?.epoch, Need::Held(coin.outpoint)))
-        });
-        let flights = vault.unabandoned_flights().flat_map(|Flight { planned, .. }| {
-            [planned.signer, planned.destination].map(|epoch| (epoch, Need::Flight(planned.txid)))
-        });
-        let pools = vault.pools().filter(|(_, pool)| pool.value() >= least).map(|(epoch, _)| epoch);
-        let coins = pools.chain(self.young_tallies().keys().copied()).map(|epoch| (epoch, Need::Coins));
-        let orphans = vault.lost_deposits().flat_map(|txid| {
-            vault.set_aside_for(txid).iter().map(|(epoch, _)| (*epoch, Need::Orphan(*txid)))
-        });
-        let spends =
-            self.epochs().filter(|record| record.last_spend_height > Height(0)).filter_map(|record| {
-                let can_be_undone =
-                    self.settled_height() < record.last_spend_height + self.params.reorg_memory_blocks;
-                let halt = (self.is_halted() && can_be_undone).then_some(Need::Halt);
-                Some((
-                    record.epoch,
-                    halt.or(self.seasons_until(record.last_spend_height).map(Need::Seasoning))?,
-                ))
-            });
-        let all = held.chain(flights).chain(coins).chain(orphans).chain(spends);
-        all.filter(|(epoch, _)| self.is_retired(*epoch)).collect::<BTreeSet<_>>().into_iter().collect()
-    }
-
-    /// The coins on the ledger that only a retired key can spend, apart from held ones that are kept apart. What a lost
+    /// The coins on the ledger under these retired keys, apart from held ones that are kept apart. What a lost
     /// deposit strands is missing instead.
-    pub(crate) fn frozen_coins(&self) -> impl Iterator<Item = Coin> {
-        let pools = self.vault.pools().filter(|(epoch, _)| self.is_retired(*epoch));
+    pub(crate) fn coins_under(&self, is_meant: fn(&Self, Epoch) -> bool) -> impl Iterator<Item = Coin> {
+        let pools = self.vault.pools().filter(move |(epoch, _)| is_meant(self, *epoch));
         // Nearly always there is none, which saves a pass over the young coins and the flights.
-        let has_young = self.young_tallies().keys().any(|epoch| self.is_retired(*epoch));
+        let has_young = self.young_tallies().keys().any(|epoch| is_meant(self, *epoch));
         let young = has_young.then(|| self.young_coins()).into_iter().flatten();
-        let has_flights = self.vault.loads().any(|(route, _)| self.is_retired(route.signer));
+        let has_flights = self.vault.loads().any(|(route, _)| is_meant(self, route.signer));
         let flights = has_flights
             .then(|| {
                 let lost = self.vault.lost_with_deposits();
@@ -128,11 +83,11 @@ impl State {
             })
             .into_iter()
             .flatten()
-            .filter(|flight| self.is_retired(flight.planned.signer));
+            .filter(move |flight| is_meant(self, flight.planned.signer));
         let inputs = flights.flat_map(|flight| flight.planned.inputs.iter().copied());
         pools
             .flat_map(|(_, pool)| pool.largest_first())
-            .chain(young.filter(|(epoch, _)| self.is_retired(*epoch)).map(|(_, coin)| coin))
+            .chain(young.filter(move |(epoch, _)| is_meant(self, *epoch)).map(|(_, coin)| coin))
             .chain(inputs.filter(|coin| self.vault.flight_of(&coin.outpoint.txid).is_none()))
     }
 
@@ -140,7 +95,7 @@ impl State {
     /// while that is frozen, and else a stranger could make us short by paying an old address.
     pub(crate) fn frozen(&self) -> Amount {
         let (mut by_source, mut own_coins) = (BTreeMap::<Txid, Amount>::new(), BTreeSet::new());
-        for coin in self.frozen_coins() {
+        for coin in self.coins_under(Self::is_frozen) {
             if self.held.get(&coin.outpoint).is_some() {
                 own_coins.insert(coin.outpoint);
             } else {
@@ -161,14 +116,17 @@ impl State {
         by_source.into_values().sum()
     }
 
-    /// The held money that only a retired key can spend, or one that was never activated.
+    /// The held money that only a retired committee can spend, or one that was never activated. Lost deposits are no debts.
     pub(crate) fn frozen_held(&self) -> Amount {
-        let is_idle = |key| self.epoch_of(key).is_none_or(|record| self.is_retired(record.epoch));
+        let is_idle = |key| {
+            self.epoch_of(key).is_none_or(|record| self.is_frozen(record.epoch)) && !self.is_forfeited(key)
+        };
         let is_stranded =
             |held: &&Held| is_idle(held.key) && !self.vault.is_orphan(&held.deposit.outpoint.txid);
         let apart = self.held_deposits().filter(is_stranded).filter_map(Held::coin);
         let dust = self.dust.tallies.iter().filter(|(key, _)| is_idle(**key)).map(|(_, dust)| dust.amount);
-        apart.chain(self.frozen_coins()).map(|coin| coin.amount).chain(dust).sum::<Amount>() - self.frozen()
+        apart.chain(self.coins_under(Self::is_frozen)).map(|coin| coin.amount).chain(dust).sum::<Amount>()
+            - self.frozen()
     }
 
     /// Whether this carries ordinary coins although the key that it pays may not have waited for it.

@@ -2,6 +2,7 @@
 
 use federation::{
     Epoch, Height, Key, Position, State, Timestamp,
+    bequests::KeyState,
     epochs::{EpochRecord, EpochState},
 };
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,12 @@ pub struct EpochView {
     pub activated_time: Timestamp,
     /// When it retired.
     pub retired_time: Option<Timestamp>,
+    /// Who can sign for its key. Rules 2 do not tell.
+    #[serde(default)]
+    pub key_state: Option<KeyState>,
+    /// The epoch whose members hold the key's shares now. Null once it is forfeited.
+    #[serde(default)]
+    pub holders: Option<Epoch>,
 }
 
 impl EpochView {
@@ -42,6 +49,7 @@ impl EpochView {
 
     /// One of them.
     pub fn of(state: &State, record: &EpochRecord) -> Self {
+        let key_state = state.key_state(record.epoch);
         Self {
             epoch: record.epoch,
             state: state.epoch_state(record),
@@ -53,6 +61,8 @@ impl EpochView {
             last_grace_height: record.last_grace_height,
             activated_time: record.activated_time,
             retired_time: record.retired_time,
+            key_state: Some(key_state),
+            holders: (key_state != KeyState::Forfeited).then(|| state.holders(record.epoch).epoch),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
+use federation::bequests::KeyState;
 use federation::{Epoch, FeeRate};
 use gateway::Client;
 use gateway::api::{self, Alarm, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff};
@@ -17,6 +18,8 @@ pub struct Status {
     status: api::Status,
     reserves: Reserves,
     keys: Vec<KeyMargin>,
+    /// The epochs that have retired, each with the state of its key.
+    retired: Vec<follower::EpochView>,
     /// The signers that are still needed.
     members: Vec<Member>,
     replicas: Replicas,
@@ -26,8 +29,13 @@ pub struct Status {
 impl Status {
     /// Asks the gateway.
     pub async fn fetch(gateway: &Client) -> Result<Self> {
-        let (status, reserves, members, alarms) =
-            tokio::try_join!(gateway.status(), gateway.reserves(), gateway.members(), gateway.alarms())?;
+        let (status, reserves, members, epochs, alarms) = tokio::try_join!(
+            gateway.status(),
+            gateway.reserves(),
+            gateway.members(),
+            gateway.epochs(),
+            gateway.alarms()
+        )?;
         // The others may wait seconds for the present, and this must not be older than the alarms.
         let replicas = gateway.replicas_since(status.position).await?;
         let serving =
@@ -36,6 +44,7 @@ impl Status {
             status,
             reserves,
             keys: members.keys,
+            retired: epochs.items.into_iter().filter(|it| it.retired_time.is_some()).collect(),
             members: serving.collect(),
             replicas,
             alarms: alarms.items,
@@ -98,6 +107,9 @@ impl fmt::Display for Status {
             let margin = outlook(*margin, "CANNOT SIGN");
             writeln!(f, "Epoch {epoch}\t{}, {threshold}-of-{members}, {margin}", word(state))?;
         }
+        for alike in self.retired.chunk_by(|a, b| (a.key_state, a.holders) == (b.key_state, b.holders)) {
+            write_retired(f, alike)?;
+        }
         write_quorum(f, &self.replicas)?;
         if let Some(rotation) = &status.rotation {
             let (epoch, phase, awaited) = (rotation.epoch, word(&rotation.phase), names(&rotation.awaited));
@@ -112,6 +124,21 @@ impl fmt::Display for Status {
         params.chunks(3).try_for_each(|row| writeln!(f, "{}", row.join("\t")))?;
         write_alarms(f, &self.alarms)
     }
+}
+
+/// One line for a run of retired epochs whose keys are in the same hands.
+fn write_retired(f: &mut fmt::Formatter<'_>, alike: &[follower::EpochView]) -> fmt::Result {
+    let epochs = match alike {
+        [first, .., last] => format!("Epochs {} to {}", first.epoch, last.epoch),
+        _ => format!("Epoch {}", alike[0].epoch),
+    };
+    let fate = match (alike[0].key_state, alike[0].holders) {
+        (Some(KeyState::Forfeited), _) => ", FORFEITED".into(),
+        (Some(KeyState::Inherited), Some(heirs)) => format!(", inherited by epoch {heirs}"),
+        (_, Some(holders)) => format!(", NOT YET INHERITED from the members of epoch {holders}"),
+        (_, None) => String::new(),
+    };
+    writeln!(f, "{epochs}\tretired{fate}")
 }
 
 /// All that a gateway tells before it has caught up. While the log stands still, it never does.

@@ -35,6 +35,7 @@ pub fn cover(reserves: &Reserves) -> String {
         (frozen, "can be spent only by a retired key"),
         (frozen_held, "of held deposits can be spent only by a retired key, or one that was never activated"),
         (unattended, "cannot be spent until more signers are back"),
+        (reserves.lost.amount, "paid to forfeited keys are lost, and not owed"),
     ];
     let doubts = doubts.into_iter().filter(|(amount, _)| *amount > Amount::ZERO);
     doubts.fold(answer, |text, (amount, what)| format!("{text}; {} {what}", sat(amount.to_sat())))

@@ -42,7 +42,7 @@ impl Mandate {
                 let flight = state.vault().flight(number).filter(|flight| flight.planned.txid == txid);
                 let planned = Arc::clone(&flight.ok_or(Refusal::NoMandate)?.planned);
                 // The key that signs is the coins' own, never "the current one".
-                (state.epoch(planned.signer).and_then(|epoch| state.ceremony(epoch.ceremony)), Some(planned))
+                (Some(state.sharing(planned.signer)), Some(planned))
             }
         };
         let ceremony = Arc::clone(ceremony.filter(|_| !state.is_disputed()).ok_or(Refusal::NoMandate)?);
@@ -84,7 +84,7 @@ impl Mandate {
         &self.key
     }
 
-    /// The ceremony that made the key.
+    /// The ceremony that made the key, or last bequeathed it.
     pub fn ceremony(&self) -> &Ceremony {
         &self.ceremony
     }

@@ -24,6 +24,7 @@ mod wire;
 
 use std::fmt;
 
+use k256::Scalar;
 use serde::{Deserialize, Serialize};
 
 pub use crate::arithmetic::{Arithmetic, UnknownArithmetic};
@@ -45,6 +46,16 @@ impl MemberIndex {
     /// Where this member's share lies on the polynomial. Never 0, which is where the key lies.
     fn abscissa(self) -> u32 {
         u32::from(self.0) + 1
+    }
+
+    /// Its Lagrange coefficient at 0 among these distinct members, of which it is one.
+    fn weight_among(self, members: &[Self]) -> Scalar {
+        let mine = Scalar::from(self.abscissa());
+        let others =
+            members.iter().filter(|&&other| other != self).map(|other| Scalar::from(other.abscissa()));
+        let (numerator, denominator) =
+            others.fold((Scalar::ONE, Scalar::ONE), |(n, d), theirs| (n * theirs, d * (theirs - mine)));
+        numerator * denominator.invert_vartime().expect("the members are distinct")
     }
 
     /// How hashes take a member: four bytes, big-endian, as in BIP 445.

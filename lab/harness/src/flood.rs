@@ -184,7 +184,8 @@ impl Flooder {
         let request = |first_nonce| {
             let subject = payout.map(|payout| Subject::Transaction(payout.number, payout.txid))?;
             let (session, request) = (SessionId(0), self.request.clone());
-            Some(Call::Sign { session, subject, first_message: 0, first_nonce, request })
+            let shares = state.sharing(payout?.signer).id;
+            Some(Call::Sign { session, subject, shares, first_message: 0, first_nonce, request })
         };
         nonces.filter_map(request).chain([Call::Order(SMALL_ORDER)]).collect()
     }

@@ -32,6 +32,7 @@ pub mod load;
 pub mod network;
 mod patience;
 mod recorder;
+pub mod search;
 
 pub use check::{Promise, Violation, check};
 pub use depositors::{BUSY_ACCOUNTS, Depositors};

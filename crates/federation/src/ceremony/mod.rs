@@ -3,7 +3,10 @@
 //! This file holds a ceremony's record. `statements` adds what members say to it, `soundness` says which dealings may
 //! go into the key, and `phases` moves it along. `activate_if_proven` there is the only way for a key to become
 //! active. Everything is public, so anyone who replays the log derives the same key.
+//!
+//! A [bequest](crate::bequests) takes the same phases to reshare a retired key. `bequest` has what differs.
 
+mod bequest;
 mod findings;
 mod phases;
 mod soundness;
@@ -20,10 +23,10 @@ use threshold::{
     keygen::{Context, Dealing, DeriveError, Escrow, GroupKey, Share},
 };
 
-pub use self::findings::Findings;
+pub use self::{bequest::Bequest, findings::Findings};
 pub use crate::reasons::{AbortReason, Exclusion};
 use crate::{
-    CeremonyId, Committee, Digest, Epoch, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
+    CeremonyId, Committee, Digest, Epoch, Event, KeyId, MemberIndex, MemberSet, Position, State, Uptime,
     settlement::Observation, units::BlockName,
 };
 
@@ -32,7 +35,7 @@ use crate::{
 pub struct Ceremony {
     /// Its number.
     pub id: CeremonyId,
-    /// The epoch that its key will have.
+    /// The epoch that its key will have, or has.
     pub epoch: Epoch,
     /// Its members.
     pub committee: Arc<Committee>,
@@ -47,7 +50,7 @@ pub struct Ceremony {
     /// What its cut-offs are counted from. A founding ceremony has none until a threshold of members has come up.
     pub began: Option<Uptime>,
     /// The dealings that may still count, and from proving on those that do. Members derive their shares from these,
-    /// so they are kept for ever.
+    /// so they are kept until the key has been bequeathed or forfeited.
     pub dealings: BTreeMap<MemberIndex, Arc<Dealing>>,
     /// Their dealers' escrows. Each is kept until every member has found its share of that dealing good.
     pub escrows: BTreeMap<MemberIndex, Arc<Escrow>>,
@@ -69,6 +72,10 @@ pub struct Ceremony {
     pub ready: BTreeMap<MemberIndex, Observation>,
     /// How far it has come.
     pub phase: Phase,
+    /// The dealers whose dealings are no longer kept.
+    dropped: MemberSet,
+    /// What else it needs if it reshares a key, and makes none.
+    pub bequest: Option<Bequest>,
 }
 
 /// Where a ceremony stands.
@@ -95,6 +102,66 @@ pub fn digest_of(posted: &[u8]) -> Digest {
 }
 
 impl Ceremony {
+    /// One that starts in the block that `state` is applying. The committee has been checked.
+    pub(crate) fn new(
+        state: &State,
+        id: CeremonyId,
+        epoch: Epoch,
+        committee: Arc<Committee>,
+        reshares: Option<GroupKey>,
+    ) -> Self {
+        let keys = committee.members.iter().map(|card| card.encryption.point().expect("it signed its card"));
+        let context = Context {
+            federation: state.id.0,
+            ceremony: id.0,
+            threshold: committee.threshold,
+            encryption_keys: keys.collect(),
+            reshares,
+        };
+        Self {
+            id,
+            epoch,
+            committee,
+            context_hash: context.hash(),
+            context: Arc::new(context),
+            started_at: state.position,
+            started_in: state.block_name(state.position),
+            began: None,
+            dealings: BTreeMap::new(),
+            escrows: BTreeMap::new(),
+            dealing_digests: BTreeMap::new(),
+            escrow_digests: BTreeMap::new(),
+            findings: BTreeMap::new(),
+            excluded: BTreeMap::new(),
+            cheats: BTreeSet::new(),
+            false_complainers: BTreeSet::new(),
+            false_provers: BTreeSet::new(),
+            ready: BTreeMap::new(),
+            phase: Phase::Dealing { deadline: None },
+            dropped: MemberSet::default(),
+            bequest: None,
+        }
+    }
+
+    /// Who may deal: its members, or in a bequest the key's holders. A dealer's index is its place here.
+    pub fn dealers(&self) -> &Committee {
+        self.bequest.as_ref().map_or(&self.committee, |bequest| &bequest.dealers)
+    }
+
+    /// The dealers that may still count, and from proving on those that do.
+    pub fn counted_dealers(&self) -> MemberSet {
+        self.dealings.keys().copied().chain(self.dropped.iter()).collect()
+    }
+
+    /// Nobody can derive a share from this record afterwards, or give a verdict on a dealing.
+    pub(crate) fn drop_dealings(&mut self) {
+        self.dropped = self.counted_dealers();
+        self.dealings.clear();
+        self.escrows.clear();
+        self.dealing_digests.clear();
+        self.escrow_digests.clear();
+    }
+
     /// Whether it has neither activated nor aborted.
     pub fn is_running(&self) -> bool {
         !matches!(self.phase, Phase::Activated { .. } | Phase::Aborted { .. })
@@ -126,6 +193,9 @@ impl Ceremony {
 
     /// A member's share of the key, from its encryption key and what the log holds for it.
     pub fn share(&self, me: MemberIndex, secret: &Secret) -> Result<Share, DeriveError> {
+        if let (Some(Bequest { shares: Some(shares), .. }), Some(key)) = (&self.bequest, self.key()) {
+            return shares.open(&self.context, key, me, secret).ok_or(DeriveError::WrongKey(me));
+        }
         let escrow_of = |dealer| self.escrows.get(&dealer).map(|escrow| &**escrow);
         Share::derive_with_escrows(&self.context, &self.counted(), escrow_of, me, secret)
     }
@@ -133,24 +203,25 @@ impl Ceremony {
     /// Whether its dealers are yet to be fixed.
     pub fn is_gathering(&self) -> bool {
         matches!(self.phase, Phase::Dealing { .. } | Phase::Verdicts { .. } | Phase::Escrow { .. })
+            && !self.is_combining()
     }
 
     /// Whether it would take this member's dealing, as it does after the dealing phase too.
     pub fn takes_dealing(&self, member: MemberIndex) -> bool {
-        let is_member = usize::from(member) < self.committee.members.len();
-        is_member
+        usize::from(member) < self.dealers().members.len()
             && self.is_gathering()
             && !self.dealings.contains_key(&member)
             && !self.excluded.contains_key(&member)
     }
 
-    /// Whether the current phase still waits for this member.
+    /// Whether the current phase still waits for this member. A bequest's first phase waits for holders, and the others for heirs.
     pub fn awaits(&self, member: MemberIndex) -> bool {
         match &self.phase {
             Phase::Dealing { .. } => self.takes_dealing(member),
             Phase::Verdicts { .. } => !self.findings.contains_key(&member),
             Phase::Escrow { .. } => {
-                self.takes_dealing(member) || self.lacks_escrow(member) || self.has_unchecked(member)
+                self.bequest.is_none() && (self.takes_dealing(member) || self.lacks_escrow(member))
+                    || self.has_unchecked(member)
             }
             Phase::Proving { .. } => !self.ready.contains_key(&member),
             Phase::Activated { .. } | Phase::Aborted { .. } => false,
@@ -159,7 +230,11 @@ impl Ceremony {
 
     /// The members that the current phase still waits for.
     pub fn awaited(&self) -> MemberSet {
-        self.members_that(|member| self.awaits(member))
+        self.awaited_committee().iter().map(|(member, _)| member).filter(|it| self.awaits(*it)).collect()
+    }
+
+    fn awaited_committee(&self) -> &Committee {
+        if matches!(self.phase, Phase::Dealing { .. }) { self.dealers() } else { &self.committee }
     }
 
     /// After an [unsigned](AbortReason::Unsigned) abort, the members that had not proven their share. They did not cause
@@ -175,6 +250,15 @@ impl Ceremony {
         self.context.members().filter(|member| test(*member)).collect()
     }
 
+    fn dealers_that(&self, test: impl Fn(MemberIndex) -> bool) -> MemberSet {
+        self.context.dealers().filter(|dealer| test(*dealer)).collect()
+    }
+
+    /// A dealer's name.
+    pub fn dealer_name(&self, dealer: MemberIndex) -> String {
+        self.dealers().card(dealer).name.clone()
+    }
+
     /// A member's name.
     pub fn name(&self, member: MemberIndex) -> String {
         self.committee.card(member).name.clone()
@@ -182,13 +266,16 @@ impl Ceremony {
 }
 
 impl State {
-    /// Every ceremony so far, oldest first.
+    /// Every ceremony so far that was to make a key, oldest first.
     pub fn ceremonies(&self) -> impl DoubleEndedIterator<Item = &Arc<Ceremony>> {
         self.ceremonies.iter()
     }
 
-    /// The ceremony with this id.
+    /// The ceremony with this id. A bequest is kept only while it runs, or its heirs hold the key.
     pub fn ceremony(&self, id: CeremonyId) -> Option<&Arc<Ceremony>> {
+        if id.is_bequest() {
+            return self.bequests.ceremonies.get(&id);
+        }
         self.ceremonies.get(usize::try_from(id.0).ok()?)
     }
 
@@ -202,7 +289,22 @@ impl State {
         Some(self.newest_ceremony()).filter(|ceremony| ceremony.is_running())
     }
 
-    fn ceremony_mut(&mut self, id: CeremonyId) -> &mut Ceremony {
-        Arc::make_mut(&mut self.ceremonies[id.0 as usize])
+    /// A ceremony that the caller has found.
+    fn kept(&self, id: CeremonyId) -> &Arc<Ceremony> {
+        self.ceremony(id).expect("it was found before")
+    }
+
+    pub(crate) fn ceremony_mut(&mut self, id: CeremonyId) -> &mut Ceremony {
+        Arc::make_mut(match id.is_bequest() {
+            true => &mut self.bequests.ceremonies[&id],
+            false => &mut self.ceremonies[id.0 as usize],
+        })
+    }
+
+    /// Tells of a step in making a key. Of a bequest, only the start and the end are told.
+    fn emit_step(&mut self, id: CeremonyId, event: Event) {
+        if !id.is_bequest() {
+            self.emit(event);
+        }
     }
 }

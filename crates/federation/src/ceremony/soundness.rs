@@ -20,10 +20,17 @@ impl Ceremony {
 
     /// Whether every honest member is sure of a good share from this dealer, if at most n − t members lie.
     pub fn is_sound(&self, dealer: MemberIndex) -> bool {
-        let vouches = |member| member == dealer || self.findings_of(member).valid_escrows.contains(dealer);
+        let vouches =
+            |member| self.is_own(member, dealer) || self.findings_of(member).valid_escrows.contains(dealer);
         self.unconfirmed(dealer).is_empty()
             || self.escrows.contains_key(&dealer)
                 && self.includes_an_honest_member(self.members_that(vouches))
+    }
+
+    /// Whether this member vouches for this dealer's escrow by having made it. In a bequest their indices are of two
+    /// committees, and only an heir's check counts.
+    pub fn is_own(&self, member: MemberIndex, dealer: MemberIndex) -> bool {
+        self.bequest.is_none() && member == dealer
     }
 
     /// Checks this dealer's escrow, which is too slow for the state machine to do.
@@ -54,7 +61,8 @@ impl Ceremony {
 
     /// Whether this member has yet to confirm a share, or to check an escrow that is in doubt.
     pub(super) fn has_unchecked(&self, member: MemberIndex) -> bool {
-        let is_owed = |dealer| dealer != member && !self.findings_of(member).covers_escrow(dealer);
+        let is_owed =
+            |dealer| !self.is_own(member, dealer) && !self.findings_of(member).covers_escrow(dealer);
         self.has_unconfirmed(member)
             || self.escrows.keys().any(|dealer| is_owed(*dealer) && !self.is_sound(*dealer))
     }

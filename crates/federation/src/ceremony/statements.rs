@@ -43,17 +43,18 @@ impl Ceremony {
 impl State {
     /// A member's first dealing is the one that counts, for better or worse.
     pub(crate) fn take_dealing(&mut self, author: &Key, id: CeremonyId, bytes: &[u8]) {
-        let Some((ceremony, dealer)) = self.seat(author, id) else { return };
+        let Some((ceremony, dealer)) = self.dealers_seat(author, id) else { return };
         if !ceremony.takes_dealing(dealer) {
             return;
         }
         match Dealing::check(bytes, &ceremony.context, dealer) {
             Ok(dealing) => {
-                let member = ceremony.name(dealer);
+                let member = ceremony.dealer_name(dealer);
                 let ceremony = self.ceremony_mut(id);
                 ceremony.dealings.insert(dealer, Arc::new(dealing));
                 ceremony.dealing_digests.insert(dealer, digest_of(bytes));
-                self.emit(Event::Dealt { ceremony: id, member });
+                ceremony.count_bytes(bytes);
+                self.emit_step(id, Event::Dealt { ceremony: id, member });
             }
             Err(_) => self.exclude(id, dealer, Exclusion::InvalidDealing),
         }
@@ -76,10 +77,11 @@ impl State {
         }
         let ceremony = self.ceremony_mut(id);
         ceremony.findings.insert(member, ceremony.findings_of(member).with(findings));
-        let needless = ceremony.members_that(|dealer| {
+        let needless = ceremony.dealers_that(|dealer| {
             ceremony.escrows.contains_key(&dealer) && ceremony.unconfirmed(dealer).is_empty()
         });
         ceremony.escrows.retain(|dealer, _| !needless.contains(*dealer));
+        ceremony.compact();
     }
 
     fn judge(&mut self, id: CeremonyId, author: MemberIndex, complaint: &Complaint) {
@@ -90,20 +92,20 @@ impl State {
         let member = ceremony.name(author);
         if !complaint.is_true(&ceremony.context, author, &ceremony.dealings[&dealer]) {
             ceremony.false_complainers.insert(author);
-            self.emit(Event::FalseComplaint { ceremony: id, member });
+            self.emit_step(id, Event::FalseComplaint { ceremony: id, member });
         } else if ceremony.is_gathering() {
             self.exclude(id, dealer, Exclusion::BadShare);
         } else {
             // The dealing is sound all the same. So the key stays, and no member can restart proving.
             ceremony.cheats.insert(dealer);
-            let dealer = ceremony.name(dealer);
-            self.emit(Event::DealerCheated { ceremony: id, member, dealer });
+            let dealer = ceremony.dealer_name(dealer);
+            self.emit_step(id, Event::DealerCheated { ceremony: id, member, dealer });
         }
     }
 
     /// A dealer's first escrow is the one that counts. Only its form is checked here.
     pub(crate) fn take_escrow(&mut self, author: &Key, id: CeremonyId, bytes: &[u8]) {
-        let Some((ceremony, dealer)) = self.seat(author, id) else { return };
+        let Some((ceremony, dealer)) = self.dealers_seat(author, id) else { return };
         if !ceremony.takes_escrow(dealer) {
             return;
         }
@@ -114,16 +116,17 @@ impl State {
         };
         match Escrow::from_bytes(bytes).filter(fits) {
             Some(escrow) => {
-                let (member, later) = (ceremony.name(dealer), self.escrow_deadline(self.uptime));
+                let (member, later) = (ceremony.dealer_name(dealer), self.escrow_deadline(id, self.uptime));
                 let checking_ms = CHECKING_MS_PER_MEMBER * escrow.members().len() as u64;
                 let ceremony = self.ceremony_mut(id);
                 ceremony.escrows.insert(dealer, Arc::new(escrow));
                 ceremony.escrow_digests.insert(dealer, digest_of(bytes));
+                ceremony.count_bytes(bytes);
                 // On thin links escrows come slowly. No dealer is given up on while they are still coming.
                 if let Phase::Escrow { deadline } = &mut ceremony.phase {
                     *deadline = later.max(*deadline) + checking_ms;
                 }
-                self.emit(Event::Escrowed { ceremony: id, member });
+                self.emit_step(id, Event::Escrowed { ceremony: id, member });
             }
             None => self.exclude(id, dealer, Exclusion::InvalidEscrow),
         }
@@ -134,8 +137,8 @@ impl State {
         ceremony.dealings.remove(&dealer);
         ceremony.escrows.remove(&dealer);
         ceremony.excluded.insert(dealer, reason.clone());
-        let member = ceremony.name(dealer);
-        self.emit(Event::DealerExcluded { ceremony: id, member, reason });
+        let member = ceremony.dealer_name(dealer);
+        self.emit_step(id, Event::DealerExcluded { ceremony: id, member, reason });
     }
 
     /// Proofs are taken after activation too, since only proven members count toward a key's margin.
@@ -153,7 +156,7 @@ impl State {
         }
         let name = ceremony.name(member);
         self.ceremony_mut(id).ready.insert(member, seen);
-        self.emit(Event::MemberReady { ceremony: id, member: name });
+        self.emit_step(id, Event::MemberReady { ceremony: id, member: name });
         self.activate_if_proven();
     }
 
@@ -169,7 +172,7 @@ impl State {
         if let Phase::Proving { signed, .. } = &mut self.ceremony_mut(id).phase {
             *signed = true;
         }
-        self.emit(Event::KeyProven { ceremony: id });
+        self.emit_step(id, Event::KeyProven { ceremony: id });
         self.activate_if_proven();
     }
 
@@ -180,16 +183,27 @@ impl State {
 
     /// The ceremony that an entry names, unless it has aborted, and its author's place there.
     fn seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
-        let ceremony =
-            self.ceremony(id).filter(|ceremony| !matches!(ceremony.phase, Phase::Aborted { .. }))?;
+        let ceremony = self.unaborted(id)?;
         Some((ceremony, ceremony.committee.member(author)?))
     }
 
+    /// The same for a dealer.
+    fn dealers_seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
+        let ceremony = self.unaborted(id)?;
+        Some((ceremony, ceremony.dealers().member(author)?))
+    }
+
+    fn unaborted(&self, id: CeremonyId) -> Option<&Arc<Ceremony>> {
+        self.ceremony(id).filter(|ceremony| !matches!(ceremony.phase, Phase::Aborted { .. }))
+    }
+
     pub(crate) fn is_stale_in_ceremony(&self, author: &Key, statement: &Statement) -> bool {
+        let is_dealers = matches!(statement, Statement::Dealing { .. } | Statement::Escrow { .. });
+        let seat = if is_dealers { Self::dealers_seat } else { Self::seat };
         let stale =
-            |id: &CeremonyId, test: &dyn Fn(&Ceremony, MemberIndex) -> bool| match self.seat(author, *id) {
+            |id: &CeremonyId, test: &dyn Fn(&Ceremony, MemberIndex) -> bool| match seat(self, author, *id) {
                 Some((ceremony, member)) => test(ceremony, member),
-                None => self.ceremony(*id).is_some(),
+                None => self.ceremony(*id).is_some() || self.bequests.has_started(*id),
             };
         // A dealing that is still awaited may be in a block that this state has yet to apply.
         match statement {
@@ -204,9 +218,9 @@ impl State {
             Statement::ShareProof { ceremony, .. } => {
                 stale(ceremony, &|c, member| !c.takes_share_proof(member))
             }
-            Statement::KeyProof { ceremony, .. } => {
-                stale(ceremony, &|c, member| !c.is_running() || c.false_provers.contains(&member))
-            }
+            Statement::KeyProof { ceremony, .. } => stale(ceremony, &|c, member| {
+                !c.is_running() || c.bequest.is_some() || c.false_provers.contains(&member)
+            }),
             _ => false,
         }
     }

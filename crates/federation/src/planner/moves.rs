@@ -1,5 +1,5 @@
-//! A **move** is the reshape of held coins under an old key, so that their deposits can still be released when its
-//! operators have gone. It does not wait for cheap fees, since former members can spend those coins until then.
+//! A **move** is the reshape of held coins under an old key, so that their deposits can be released.
+//! The key's holders or heirs sign it. It does not wait for cheap fees, since former members can spend those coins until then.
 //!
 //! Anyone can pay an old address for ever. So moves go apart from other coins, borrow nothing, and delay no retirement,
 //! and only valuable coins may take what the reserve needs for a handover.
@@ -34,7 +34,7 @@ impl State {
     }
 
     /// The least that a held coin must be worth to be moved, now or once fees are back to their usual level.
-    pub(crate) fn least_worth_moving(&self) -> Amount {
+    pub fn least_worth_moving(&self) -> Amount {
         let usual = self.planner.patience.usual_rate().map(|it| self.params.clamp(it + FeeRate::per_vb(1)));
         least_to_move(usual.into_iter().fold(self.sweep_fee_rate(), FeeRate::min))
     }
@@ -51,7 +51,8 @@ impl State {
             let held = &self.held.all[&coin.outpoint];
             let is_ready =
                 held.is_mature(self.settled_height()) && !self.vault.is_orphan(&coin.outpoint.txid);
-            match self.epoch_of(held.key).map(|record| record.epoch).filter(|epoch| *epoch < active) {
+            let epoch = self.epoch_of(held.key).map(|record| record.epoch);
+            match epoch.filter(|epoch| *epoch < active && !self.is_forfeited(held.key)) {
                 Some(epoch) => movable.entry(epoch).or_default().extend(is_ready.then_some(coin)),
                 // The next activation puts it back.
                 None => {

@@ -7,6 +7,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bitcoin::{Amount, BlockHash, Network, OutPoint, Txid};
 use serde::{Deserialize, Serialize};
+use threshold::{
+    MemberIndex, MemberSet,
+    keygen::{Dealing, Escrow},
+};
 
 use crate::{
     AddressNumber, Digest, Epoch, FeeRate, Height, Key, Params, PlanNumber, Position, Purpose, Rules,
@@ -15,7 +19,7 @@ use crate::{
     attestation::Attestations,
     basis::RecentBlocks,
     books::Tally,
-    ceremony::Ceremony,
+    ceremony::{Exclusion, Findings, Phase},
     checkpoints::Checkpoints,
     decided::Decided,
     deposits::{HoldReason, Place},
@@ -114,6 +118,8 @@ struct State {
     motions: Motions,
     ceremonies: Vec<Ceremony>,
     epochs: Epochs,
+    #[serde(skip_deserializing)]
+    bequests: crate::bequests::Bequests,
     settlement: Settlement,
     accounts: Accounts,
     held: HeldDeposits,
@@ -142,6 +148,30 @@ struct State {
     filling: crate::volume_size::Filling,
     #[serde(skip_deserializing)]
     idleness: crate::idle::Idleness,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Ceremony {
+    id: crate::CeremonyId,
+    epoch: Epoch,
+    committee: crate::Committee,
+    context: ([u8; 32], u64, u16, Vec<bitcoin::XOnlyPublicKey>),
+    #[serde(skip_deserializing)]
+    reshares: Option<()>,
+    context_hash: [u8; 32],
+    start: (Position, Option<crate::units::BlockName>, Option<Uptime>),
+    dealings: BTreeMap<MemberIndex, Dealing>,
+    escrows: BTreeMap<MemberIndex, Escrow>,
+    digests: [BTreeMap<MemberIndex, Digest>; 2],
+    findings: BTreeMap<MemberIndex, Findings>,
+    excluded: BTreeMap<MemberIndex, Exclusion>,
+    liars: [Vec<MemberIndex>; 3],
+    ready: BTreeMap<MemberIndex, Observation>,
+    phase: Phase,
+    #[serde(skip_deserializing)]
+    dropped: MemberSet,
+    #[serde(skip_deserializing)]
+    bequest: Option<()>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -57,6 +57,7 @@ fn hand_over(mut world: World) {
     world.advance(80);
     assert!(world.state.epochs().take(old.0 as usize + 1).all(|epoch| epoch.retired_time.is_some()));
     assert_eq!((world.state.vault().flights().count(), world.state.books().unsettled.count), (0, 0));
+    world.bequeath();
     assert!(world.state.recount());
 }
 

@@ -42,7 +42,7 @@ impl World {
         self.state.check_cut(&self.signed_cut(self.draft(), stops, custodians), |_, _| false)
     }
 
-    fn cut(&mut self) -> Vec<Event> {
+    pub fn cut(&mut self) -> Vec<Event> {
         let cut = self.draft();
         self.state.check_unsigned_cut(&cut).unwrap();
         self.now = self.now + 1;

@@ -73,11 +73,16 @@ impl World {
     }
 
     pub fn ceremony(&self) -> Arc<Ceremony> {
-        Arc::clone(self.state.newest_ceremony())
+        Arc::clone(
+            self.state
+                .running_bequest()
+                .filter(|_| self.is_bequeathing)
+                .unwrap_or(self.state.newest_ceremony()),
+        )
     }
 
     /// The members of `committee` that are up: their seats, and their places in `members`.
-    fn seats(&self, committee: &Committee) -> Vec<(MemberIndex, usize)> {
+    pub fn seats(&self, committee: &Committee) -> Vec<(MemberIndex, usize)> {
         let seat =
             |(index, member): (usize, &Member)| Some((committee.member(&member.card.identity)?, index));
         self.members.iter().enumerate().filter(|(_, member)| member.up).filter_map(seat).collect()
@@ -271,9 +276,9 @@ impl World {
 
     /// A transaction's signatures, if a threshold of its epoch's members still have their keys.
     pub fn signatures(&mut self, planned: &Planned) -> Option<Vec<Signature>> {
-        let ceremony = self.state.ceremony(self.state.epoch(planned.signer).unwrap().ceremony).unwrap();
+        let ceremony = self.state.sharing(planned.signer);
         let threshold = ceremony.committee.threshold();
-        let shares = self.shares.entry(planned.signer).or_insert_with(|| {
+        let shares = self.shares.entry(ceremony.id).or_insert_with(|| {
             let share = |member: &Member| {
                 let seat = ceremony.committee.member(&member.card.identity)?;
                 Some((seat, ceremony.share(seat, &member.encryption).ok()?))

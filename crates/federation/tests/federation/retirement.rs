@@ -1,9 +1,8 @@
-//! Operators are told to leave only when nothing that we know of can still need their key.
+//! Operators are told to leave only when others can sign for their keys.
 
 use bitcoin::{Amount, OutPoint, TxIn};
 use federation::{
-    Epoch, Event, FeeRate, Height, Params, governance::Action, retirement::Need, settlement::Memo,
-    withdrawals::Deferral,
+    Epoch, Event, FeeRate, Height, Params, governance::Action, settlement::Memo, withdrawals::Deferral,
 };
 
 use crate::{
@@ -33,20 +32,22 @@ fn deposit(world: &mut World, epoch: u64, amount: u64) -> OutPoint {
     world.pay(&world.address(epoch), &[amount], Some(Memo::Account(world.account())))
 }
 
-fn needs(world: &World, epoch: u64) -> Vec<Need> {
-    let all = world.state.needs_of_retired_keys().into_iter();
-    all.filter(|(its, _)| *its == Epoch(epoch)).map(|(_, need)| need).collect()
+/// Whether this epoch's operators are told to stay after its retirement.
+fn is_needed(world: &World, epoch: u64) -> bool {
+    let member = &world.state.epoch(Epoch(epoch)).unwrap().committee.members[0];
+    world.state.to_bequeath(&member.identity).any(|key| key == Epoch(epoch))
 }
 
 /// The operators of epoch 0 leave for good as soon as they are told that they may.
 fn advance_and_leave(world: &mut World, blocks: u64) {
     for _ in 0..blocks {
-        if world.is_retired(0) && needs(world, 0).is_empty() {
+        world.bequeath();
+        if world.is_retired(0) && !is_needed(world, 0) {
             world.unsigned.insert(Epoch(0));
         }
         world.advance(1);
     }
-    assert!(world.unsigned.contains(&Epoch(0)), "they are kept for {:?}", needs(world, 0));
+    assert!(world.unsigned.contains(&Epoch(0)), "they are kept");
 }
 
 fn is_releasable(world: &World, deposit: &OutPoint) -> bool {
@@ -77,7 +78,6 @@ fn an_epoch_retires_in_the_block_in_which_its_last_spend_has_seasoned() {
     deposit(&mut world, 0, BTC);
     advance_to_retirement(&mut world, 0);
     assert_eq!(world.state.settled_height().0, last_spend_of_epoch_0(&world) + SEASONING);
-    assert_eq!(needs(&world, 0), []);
 }
 
 #[test]
@@ -119,14 +119,15 @@ fn an_abandoned_deposit_that_returns_to_a_retired_key_covers_nothing_until_it_is
     world.settle();
     let deposits = rewind(&mut world, fork);
     world.vote(abandon(&deposits));
-    advance_and_leave(&mut world, 60);
+    advance_to_retirement(&mut world, 0);
+    world.unsigned.insert(Epoch(0));
     world.mine_these(deposits);
     world.settle();
     // It is young, then free, and then in a sweep that nobody signs.
     for _ in 0..3 * SEASONING {
         let books = world.state.books();
         assert_eq!((books.missing, books.frozen), (Amount::ZERO, sats(50 * BTC)));
-        assert!(books.shortfall > Some(sats(47 * BTC)) && !needs(&world, 0).is_empty());
+        assert!(books.shortfall > Some(sats(47 * BTC)) && is_needed(&world, 0));
         world.advance(1);
     }
     assert_eq!(deferral(Some(world.withdraw(10_000))), Deferral::Short);
@@ -146,24 +147,30 @@ fn late_deposits_put_off_no_retirement_and_never_make_us_short() {
         world.advance(4);
         assert_eq!(world.state.books().frozen, Amount::ZERO);
     }
-    assert!(world.is_retired(0) && !needs(&world, 0).is_empty());
+    assert!(world.is_retired(0) && is_needed(&world, 0));
 }
 
 #[test]
-fn operators_stay_for_a_held_deposit_that_is_worth_moving_until_its_move_has_seasoned() {
+fn a_held_deposit_keeps_no_operator_and_heirs_sign_its_move_again_after_a_rewind() {
     let mut world = handing_over();
     advance_to_retirement(&mut world, 0);
-    deposit(&mut world, 0, 400);
-    world.settle();
-    assert_eq!(needs(&world, 0), [], "dust keeps nobody");
     let late = deposit(&mut world, 0, 5 * BTC);
     world.settle();
-    assert_eq!(needs(&world, 0), [Need::Held(late)]);
-    world.advance(SEASONING);
-    assert!(matches!(needs(&world, 0)[..], [Need::Flight(_)]));
+    advance_and_leave(&mut world, 1);
+    world.advance(SEASONING - 1);
+    let fork = world.tip();
     world.settle();
-    assert_eq!(needs(&world, 0), [Need::Seasoning(world.state.settled_height() + SEASONING)]);
-    advance_and_leave(&mut world, SEASONING + 1);
+    assert_eq!(world.count(|event| matches!(event, Event::HeldMoved { .. })), 1);
+    let depth = world.tip().since(fork);
+    let undone = world.reorganise(depth as usize);
+    (0..=depth).for_each(|_| world.mine_these(Vec::new()));
+    world.report();
+    world.resume(fork);
+    let orphan = world.state.vault().flights().find(|it| it.planned.signer == Epoch(0)).unwrap().clone();
+    assert!(orphan.orphaned && orphan.planned.is_signed_by(&world.signatures(&orphan.planned).unwrap()));
+    world.mine_these(undone);
+    world.settle();
+    world.advance(SEASONING);
     assert!(is_releasable(&world, &late));
 }
 
@@ -196,7 +203,7 @@ fn a_move_that_reaches_a_retired_key_keeps_only_its_own_deposits_from_being_rele
     world.unsigned.insert(Epoch(0));
     world.rotate(8..12);
     advance_to_retirement(&mut world, 1);
-    assert!(matches!(needs(&world, 1)[..], [Need::Flight(_)]));
+    assert!(is_needed(&world, 1));
     world.unsigned = [Epoch(1)].into();
     world.advance(30);
     assert_eq!([moved, forgetful, strangers].map(|it| is_releasable(&world, &it)), [true, true, false]);
@@ -279,12 +286,12 @@ fn a_held_deposit_is_followed_beyond_its_move() {
     }
     world.unsigned = [Epoch(2)].into();
     world.advance(15);
-    assert!(!needs(&world, 2).is_empty());
+    assert!(is_needed(&world, 2));
     assert_only_held_money_is_frozen(&world);
     assert!(!is_releasable(&world, &late));
     world.unsigned.clear();
     world.advance(15);
-    assert!(is_releasable(&world, &late) && needs(&world, 2).is_empty());
+    assert!(is_releasable(&world, &late) && world.state.books().frozen_held == Amount::ZERO);
 }
 
 /// A move waits for its signers while key 1, which it pays, retires. Fees rise, and then rise again over key 1's sweep.
@@ -301,12 +308,18 @@ fn a_move_to_a_key_that_has_since_retired_is_raised_and_so_is_its_sweep() {
     for (rate, absent) in [(6, 0), (6, 1), (20, 1)] {
         (world.market, world.unsigned) = (FeeRate::per_vb(rate), [Epoch(absent)].into());
         world.advance(30);
-        assert!(!is_releasable(&world, &late) && !needs(&world, 1).is_empty());
-        assert_eq!((needs(&world, 0).is_empty(), world.state.books().frozen), (absent == 1, Amount::ZERO));
+        assert!(!is_releasable(&world, &late) && is_needed(&world, 1));
+        assert_eq!(
+            (
+                world.state.vault().flights().all(|it| it.planned.signer != Epoch(0)),
+                world.state.books().frozen
+            ),
+            (absent == 1, Amount::ZERO)
+        );
     }
     world.unsigned.clear();
     world.advance(30);
-    assert!(is_releasable(&world, &late) && world.state.needs_of_retired_keys().is_empty());
+    assert!(is_releasable(&world, &late) && world.state.vault().flights().count() == 0);
 }
 
 /// It is not called covered, and yet the stranger who paid it has stopped no withdrawal.

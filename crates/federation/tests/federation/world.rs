@@ -66,16 +66,18 @@ pub struct World {
     /// Transactions with the fee rate that they pay, and the epoch that must sign them.
     pub mempool: Vec<(Transaction, FeeRate, Option<Epoch>)>,
     pub market: FeeRate,
-    /// Epochs whose transactions never get signed.
+    /// Epochs whose members sign no transaction.
     pub unsigned: BTreeSet<Epoch>,
     /// Whether a retired epoch's operators switch off, for good.
     pub operators_leave: bool,
+    /// Whether members speak in the running bequest, and not in the newest ceremony.
+    pub is_bequeathing: bool,
     /// Whether a sponsor raises all that the state lets it.
     pub sponsored: bool,
     /// Whether members put each payout's signatures in the next block.
     pub publishes: bool,
-    /// Each epoch's shares that members sign with, once they have been needed.
-    pub shares: BTreeMap<Epoch, Arc<Vec<(MemberIndex, Share)>>>,
+    /// Each ceremony's shares that members sign with, once they have been needed.
+    pub shares: BTreeMap<federation::CeremonyId, Arc<Vec<(MemberIndex, Share)>>>,
     /// Whether the members report what no ledger holds. Nothing is then promised about money.
     pub is_deceived: bool,
     history: History,
@@ -131,6 +133,7 @@ impl World {
             market: FeeRate::per_vb(1),
             unsigned: BTreeSet::new(),
             operators_leave: false,
+            is_bequeathing: false,
             sponsored: true,
             publishes: true,
             shares: BTreeMap::new(),
@@ -241,6 +244,10 @@ impl World {
                 Event::ReserveFunded { deposit } => (deposit.amount, sats(0)),
                 Event::Disbursed { amount, .. } => (sats(0), *amount),
                 Event::Planned { transaction } => (sats(0), transaction.cost()),
+                Event::Forfeited { cancelled, .. } => (
+                    cancelled.iter().map(|it| before.vault().flight_of(it).unwrap().planned.cost()).sum(),
+                    sats(0),
+                ),
                 Event::CoinLeft { coin, .. } => (sats(0), coin.amount),
                 _ => continue,
             };
@@ -340,7 +347,7 @@ impl World {
         let (mined, waiting): (Vec<_>, Vec<_>) =
             self.mempool.iter().cloned().partition(|(tx, rate, signer)| {
                 (*rate >= self.market || raised.contains(&tx.compute_txid()))
-                    && signer.is_none_or(|epoch| !self.unsigned.contains(&epoch))
+                    && signer.is_none_or(|epoch| !self.unsigned.contains(&self.state.holders(epoch).epoch))
             });
         self.mempool = waiting;
         self.mine_these(mined.into_iter().map(|(transaction, ..)| transaction).collect());
@@ -429,6 +436,7 @@ impl World {
     }
 
     pub fn signs(&self, epoch: Epoch) -> bool {
+        let epoch = self.state.holders(epoch).epoch;
         !(self.unsigned.contains(&epoch) || self.operators_leave && self.is_retired(epoch.0))
     }
 

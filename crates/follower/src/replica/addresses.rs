@@ -34,7 +34,8 @@ pub(super) async fn keep_current(
         let mut hosts: BTreeSet<_> =
             replicas.into_iter().flat_map(|it| [it.client_address, it.peer_address]).collect();
         if let Some(state) = &*states.borrow() {
-            let members = state.serving_committees().flat_map(|committee| &committee.members);
+            let holders = state.unbequeathed().map(|epoch| &state.holders(epoch).committee);
+            let members = state.serving_committees().chain(holders).flat_map(|committee| &committee.members);
             hosts.extend(members.map(|card| card.endpoint.clone()));
         }
         let found = join_all(hosts.iter().map(|host| timeout(LOOK_UP_TIMEOUT, service::look_up(host)))).await;

@@ -132,11 +132,20 @@ fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
     if state.is_stale(entry) {
         return Err(Refusal::permanent("the entry can no longer have any effect"));
     }
+    if !state.may_say(entry) {
+        return Err(Refusal::retry_later("the entry's author no longer serves"));
+    }
     let class = match entry.body() {
         Body::Request(request) => class_of(state, request),
         // A report with no block to vote for is a heartbeat, and can wait for the next block of an idle log.
         Body::Statement(Statement::Report(report)) if report.blocks.is_empty() => Class::Background,
         Body::Statement(Statement::Chunk(_)) => Class::Attachment,
+        // An heir's reports and payouts' signatures must not wait behind these.
+        Body::Statement(Statement::Dealing { ceremony, .. } | Statement::Escrow { ceremony, .. })
+            if ceremony.is_bequest() =>
+        {
+            Class::Attachment
+        }
         Body::Statement(_) => Class::Control,
     };
     Ok(Admitted { class, author: entry.author().0 })

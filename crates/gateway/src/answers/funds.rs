@@ -122,6 +122,7 @@ pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: Dep
             None => held.is_some() && state.is_dust_releasable(&deposit.outpoint, deposit.epoch, height),
         },
         released: release.is_some(),
+        lost: held.is_some_and(|reason| state.is_lost_deposit(&deposit, reason)),
     }
 }
 
@@ -142,6 +143,7 @@ pub fn reserves(state: &State, caught_up: bool) -> Reserves {
         balances: books.balances,
         unsettled: books.unsettled,
         held: books.held,
+        lost: books.lost,
         liabilities: books.liabilities(),
         reserve: books.reserve,
         reserve_floor: state.params().reserve_floor,

@@ -98,7 +98,7 @@ pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {
 
 pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
     let committee = &record.committee;
-    let (excluded, absent) = (record.excluded.iter(), record.absent());
+    let (counted, excluded, absent) = (record.counted_dealers(), record.excluded.iter(), record.absent());
     let mut shown = Ceremony {
         ceremony: record.id,
         epoch: record.epoch,
@@ -107,7 +107,7 @@ pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
         members: names(committee, |_| true),
         threshold: committee.threshold,
         min_ready: committee.min_ready,
-        counted: names(committee, |member| record.dealings.contains_key(&member)),
+        counted: names(committee, |member| counted.contains(member)),
         excluded: excluded
             .map(|(dealer, why)| Excluded { member: record.name(*dealer), reason: why.clone() })
             .collect(),
@@ -187,6 +187,7 @@ fn summary(action: &Action, today: &Committee) -> String {
         },
         Action::ReleaseLate(height) => format!("Credit all late deposits up to block {height}"),
         Action::ReleaseDust(all) => format!("Credit held dust: {}", all.len()),
+        Action::Forfeit { epoch } => format!("Give up the key of epoch {epoch}"),
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
         Action::Disburse { account, amount } => {

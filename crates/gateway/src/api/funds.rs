@@ -74,6 +74,9 @@ pub struct Deposit {
     pub releasable: bool,
     /// Whether it was held before it was credited.
     pub released: bool,
+    /// Whether it is held under a key that has been forfeited, so that it can never be released.
+    #[serde(default)]
+    pub lost: bool,
 }
 
 /// Which deposits to list.
@@ -117,6 +120,9 @@ pub struct Reserves {
     pub unsettled: Tally,
     /// Held deposits.
     pub held: Tally,
+    /// Deposits to forfeited keys. They are neither assets nor liabilities, and `held` leaves them out.
+    #[serde(default)]
+    pub lost: Tally,
     /// The sum of those three.
     #[schema(value_type = u64)]
     pub liabilities: Amount,

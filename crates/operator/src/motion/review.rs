@@ -134,6 +134,7 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 },
             ]
         }
+        Action::Forfeit { epoch } => forfeit(state, *epoch),
         Action::Abandon { txid } => {
             let mut notes = vec![
                 "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
@@ -218,4 +219,31 @@ impl fmt::Display for Review {
         writeln!(f, "Basis\t{}", hex::encode(&self.basis.0))?;
         writeln!(f, "Motion id\t{}", self.id)
     }
+}
+
+fn forfeit(state: &State, epoch: federation::Epoch) -> Vec<String> {
+    let Some(record) = state.epoch(epoch) else { return Vec::new() };
+    let unmoved =
+        state.held_deposits().filter(|it| !matches!(it.place, federation::deposits::Place::Vault(_)));
+    let held: Tally = unmoved.filter(|it| it.key == record.key_id).map(|it| it.deposit.amount).collect();
+    let holders = state.holders(epoch);
+    vec![
+        format!(
+            "Deposits to {} and its numbered addresses will be lost. No vote can undo that.",
+            state.address(&record.group_key)
+        ),
+        format!("That includes {} that are held now, with {}.", held.count, sat(held.amount.to_sat())),
+        format!(
+            "Instead, {} members of epoch {} could run their signers, and so bequeath it.",
+            holders.committee.threshold, holders.epoch
+        ),
+        match state.failed_bequests(epoch) {
+            Some(it) => format!(
+                "Bequests that have failed: {}, the last for want of {}.",
+                it.count,
+                it.failed.join(", ")
+            ),
+            None => "NO bequest of it has failed yet.".into(),
+        },
+    ]
 }

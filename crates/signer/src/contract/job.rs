@@ -15,15 +15,33 @@ use threshold::{
 
 use crate::{LinkId, Mandate, Refusal, Salt, SessionId};
 
+/// Who deals, with the secret that its polynomial is derived from.
+#[derive(Clone)]
+pub enum Dealer {
+    /// A member that helps to make a key, with its encryption key.
+    Member(MemberIndex, Arc<Secret>),
+    /// A holder that bequeaths this share.
+    Holder(Arc<Share>),
+}
+
+impl Dealer {
+    pub(crate) fn index(&self) -> MemberIndex {
+        match self {
+            Self::Member(me, _) => *me,
+            Self::Holder(share) => share.member(),
+        }
+    }
+}
+
 /// A computation that needs nothing but its own fields.
 #[allow(missing_docs, reason = "the fields are described with their variant")]
 pub enum Job {
     /// Makes our dealing.
-    Deal { ceremony: Arc<Ceremony>, me: MemberIndex, secret: Arc<Secret> },
+    Deal { ceremony: Arc<Ceremony>, dealer: Dealer },
     /// Checks our share from each of these dealers.
     Inspect { ceremony: Arc<Ceremony>, dealers: MemberSet, me: MemberIndex, secret: Arc<Secret> },
     /// Makes the escrow of our dealing.
-    Escrow { ceremony: Arc<Ceremony>, me: MemberIndex, secret: Arc<Secret> },
+    Escrow { ceremony: Arc<Ceremony>, dealer: Dealer },
     /// Checks this dealer's escrow.
     CheckEscrow { ceremony: Arc<Ceremony>, dealer: MemberIndex },
     /// Derives our share of `key`.
@@ -74,7 +92,9 @@ impl Job {
         match self {
             Job::Deal { ceremony, .. } | Job::Derive { ceremony, .. } => 2 * ceremony.committee.members.len(),
             Job::Inspect { dealers, .. } => 10 * dealers.len(),
-            Job::Escrow { ceremony, me, .. } => Escrow::WEIGHT_PER_MEMBER * ceremony.unconfirmed(*me).len(),
+            Job::Escrow { ceremony, dealer } => {
+                Escrow::WEIGHT_PER_MEMBER * ceremony.unconfirmed(dealer.index()).len()
+            }
             Job::CheckEscrow { ceremony, dealer } => {
                 Escrow::WEIGHT_PER_MEMBER * ceremony.escrows[dealer].members().len()
             }
@@ -90,10 +110,13 @@ impl Job {
     /// Runs it. `rng` must never repeat itself, in this process or any other.
     pub fn run(self, rng: &mut (impl RngCore + CryptoRng)) -> Done {
         match self {
-            Job::Deal { ceremony, me, secret } => Done::Dealt {
-                ceremony: ceremony.id,
-                dealing: Dealing::deal(&ceremony.context, me, &secret, rng).to_bytes(),
-            },
+            Job::Deal { ceremony, dealer } => {
+                let dealing = match dealer {
+                    Dealer::Member(me, secret) => Dealing::deal(&ceremony.context, me, &secret, rng),
+                    Dealer::Holder(share) => Dealing::reshare(&ceremony.context, &share, rng),
+                };
+                Done::Dealt { ceremony: ceremony.id, dealing: dealing.to_bytes() }
+            }
             Job::Inspect { ceremony, dealers, me, secret } => {
                 let dealing = |dealer| &*ceremony.dealings[&dealer];
                 let good =
@@ -102,9 +125,13 @@ impl Job {
                 let complaints = bad.filter_map(|it| it.inspect(&ceremony.context, me, &secret, rng).err());
                 Done::Inspected { ceremony: ceremony.id, good, complaints: complaints.collect() }
             }
-            Job::Escrow { ceremony, me, secret } => {
+            Job::Escrow { ceremony, dealer } => {
+                let (context, me) = (&ceremony.context, dealer.index());
                 let (dealing, members) = (&ceremony.dealings[&me], ceremony.unconfirmed(me));
-                let escrow = Escrow::new(&ceremony.context, dealing, members, &secret, rng);
+                let escrow = match dealer {
+                    Dealer::Member(_, secret) => Escrow::new(context, dealing, members, &secret, rng),
+                    Dealer::Holder(share) => Escrow::of_reshared(context, dealing, members, &share, rng),
+                };
                 Done::Escrowed { ceremony: ceremony.id, escrow: escrow.as_ref().map(Escrow::to_bytes) }
             }
             Job::CheckEscrow { ceremony, dealer } => {

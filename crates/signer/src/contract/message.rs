@@ -1,7 +1,7 @@
 //! What signers say to one another. No message carries anything to be signed, only its name.
 
 use bitcoin::{Txid, secp256k1::schnorr::Signature};
-use federation::{KeyId, PlanNumber, Planned, Position, transaction::MAX_INPUTS};
+use federation::{CeremonyId, KeyId, PlanNumber, Planned, Position, transaction::MAX_INPUTS};
 use serde::{Deserialize, Serialize};
 use threshold::signing::{Answer, PublicNonce, Request};
 
@@ -47,8 +47,15 @@ pub enum Call {
     /// Orders this many nonces. A link's nonces are numbered from 0, in the order in which they are delivered.
     Order(usize),
     /// Asks for partial signatures on `subject`'s messages from `first_message` on, made with the nonces from
-    /// `first_nonce` on. The request says how many.
-    Sign { session: SessionId, subject: Subject, first_message: usize, first_nonce: u64, request: Request },
+    /// `first_nonce` on. The request says how many. A retired key changes hands, so the call says whose `shares` it means.
+    Sign {
+        session: SessionId,
+        subject: Subject,
+        shares: CeremonyId,
+        first_message: usize,
+        first_nonce: u64,
+        request: Request,
+    },
     /// Shares a transaction's signatures, so that anyone can relay it. The receiver verifies them.
     Signed { number: PlanNumber, signatures: Vec<Signature> },
 }

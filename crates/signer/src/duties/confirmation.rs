@@ -57,12 +57,12 @@ impl Polls {
         let unconfirmed = vault.flights_from(step.confirmed.below);
         let kinds: BTreeSet<_> = unconfirmed.map(|it| (it.planned.signer, it.planned.term)).collect();
         self.restricted.clear();
-        for (record, term) in kinds.into_iter().filter_map(|(epoch, term)| Some((state.epoch(epoch)?, term)))
-        {
-            let (committee, may_sign) = (&record.committee, state.confirms_by_signing(record.epoch, term));
+        for (epoch, term) in kinds {
+            let (sharing, may_sign) = (state.sharing(epoch), state.confirms_by_signing(epoch, term));
+            let committee = &sharing.committee;
             if !committee.members.iter().all(|card| may_sign(&card.identity)) {
                 let holds_us_up = committee.member(&step.me).is_some() && !may_sign(&step.me);
-                self.restricted.push((record.ceremony, holds_us_up));
+                self.restricted.push((sharing.id, holds_us_up));
             }
         }
     }

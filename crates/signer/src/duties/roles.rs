@@ -5,7 +5,7 @@
 //! the best placed wins without anyone having to know which that is, or to believe a claim.
 //!
 //! A key's transactions are coordinated by its own committee, which is needed to sign them anyway. So an old and a new
-//! committee need not reach each other. The members of a retired epoch only answer, and the active committee asks them.
+//! committee need not reach each other. The active committee coordinates for a retired key, and asks its holders or heirs.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -55,10 +55,10 @@ impl Roles {
     /// `live` are the ceremonies whose keys may have something to sign.
     pub fn new(step: &Step, peers: &Peers, live: &[CeremonyId]) -> Self {
         let (state, mut epochs, mut retired) = (step.state, BTreeMap::new(), Vec::new());
-        for record in state.epochs().filter(|record| live.contains(&record.ceremony)) {
+        for record in state.epochs().filter(|record| live.contains(&state.sharing(record.epoch).id)) {
             if record.retired_time.is_none() {
                 epochs.extend(Role::new(step, peers, &record.committee).map(|role| (record.epoch, role)));
-            } else if Pace::measure(step, peers, &record.committee).has_quorum {
+            } else if Pace::measure(step, peers, &state.holders(record.epoch).committee).has_quorum {
                 retired.push(record.epoch);
             }
         }

@@ -41,6 +41,10 @@ pub(super) fn falsify(
 ) -> Vec<Statement> {
     let seat = |id| state.ceremony(id).and_then(|ceremony| Some((ceremony, ceremony.committee.member(me)?)));
     match statement {
+        Statement::Dealing { ceremony: id, dealing: honest } if id.is_bequest() => {
+            let dealing = false_bequest(lies, state, me, secret, &honest, rng).unwrap_or(honest);
+            vec![Statement::Dealing { ceremony: id, dealing }]
+        }
         Statement::Dealing { ceremony: id, dealing: honest } => {
             let Some((ceremony, me)) = seat(id) else { return Vec::new() };
             let first =
@@ -63,7 +67,8 @@ pub(super) fn falsify(
             vec![Statement::Verdict { ceremony: id, findings, complaints }]
         }
         Statement::Escrow { ceremony: id, .. } if lies.contains(&Lie::InvalidEscrow) => {
-            let escrow = seat(id).and_then(|(ceremony, me)| invalid_escrow(ceremony, me, secret, rng));
+            let ceremony = state.ceremony(id);
+            let escrow = ceremony.and_then(|it| invalid_escrow(it, it.dealers().member(me)?, secret, rng));
             Vec::from_iter(escrow.map(|escrow| Statement::Escrow { ceremony: id, escrow: escrow.to_bytes() }))
         }
         statement => vec![statement],
@@ -78,7 +83,7 @@ fn invalid_escrow(
 ) -> Option<Escrow> {
     let (context, dealing, members) =
         (&*ceremony.context, ceremony.dealings.get(&me)?, ceremony.unconfirmed(me));
-    if rng.gen_bool(0.5) {
+    if ceremony.bequest.is_none() && rng.gen_bool(0.5) {
         misbehave::spoilt_escrow(context, dealing, members, secret, usize::MAX, rng)
     } else {
         misbehave::escrow_of_wrong_shares(context, dealing, members, rng)
@@ -121,6 +126,26 @@ fn false_dealing(
         }
         _ => return None,
     })
+}
+
+/// Bad shares of the true constant term, or else any false dealing, whose constant term is wrong too.
+fn false_bequest(
+    lies: &BTreeSet<Lie>,
+    state: &State,
+    me: &Key,
+    secret: &Secret,
+    honest: &[u8],
+    rng: &mut impl Random,
+) -> Option<Vec<u8>> {
+    let bequest = state.running_bequest()?;
+    let me = bequest.dealers().member(me)?;
+    if !lies.contains(&Lie::BadShares) && !lies.contains(&Lie::CheatTheAbsent) {
+        let mut others = lies.iter().filter(|lie| ![Lie::ReplayedDealing, Lie::SelfAccusation].contains(lie));
+        return others.find_map(|lie| false_dealing(*lie, state, bequest, me, secret, honest, rng));
+    }
+    let share = state.sharing(bequest.epoch).share(me, secret).ok()?;
+    let victims = bequest.context.members().skip(bequest.committee.threshold()).collect();
+    Some(misbehave::bad_reshare(&bequest.context, &share, victims, rng))
 }
 
 /// A verdict that complains of every dealer, with proofs that are sound or forged.

@@ -142,12 +142,20 @@ impl Rogue {
                 ([UNPLANNED, RENUMBERED].contains(&session) && !spare.is_empty()).then(|| Call::Sign {
                     session: UNPLANNED,
                     subject: target.planned,
+                    shares: target.mandate.ceremony().id,
                     // Past the end by one input, by all of them, or by so many that the sum overflows.
                     first_message: [1, nonces.len(), usize::MAX][rng.gen_range(0..3)],
                     first_nonce: first_nonce + nonces.len() as u64,
                     request: request.clone(),
                 });
-            let call = Call::Sign { session, subject, first_message: 0, first_nonce, request };
+            let call = Call::Sign {
+                session,
+                subject,
+                shares: target.mandate.ceremony().id,
+                first_message: 0,
+                first_nonce,
+                request,
+            };
             actions.extend([call].into_iter().chain(overrun).map(|call| Action::Call(link, call)));
         }
     }

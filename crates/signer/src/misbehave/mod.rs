@@ -225,7 +225,13 @@ impl Liar {
 
     fn twist(&mut self, now: Time, state: &State, action: Action, deeds: &mut Deeds, rng: &mut impl Random) {
         let is_idle = self.tells(Lie::IdleCoordinator) || self.tells(Lie::Silent) || self.rogue.is_active();
-        if let Action::Run(_, Job::Deal { secret, .. } | Job::Inspect { secret, .. }) = &action {
+        if let Action::Run(
+            _,
+            Job::Deal { dealer: crate::Dealer::Member(_, secret), .. }
+            | Job::Inspect { secret, .. }
+            | Job::Derive { secret, .. },
+        ) = &action
+        {
             self.encryption = Some(Arc::clone(secret));
         }
         let is_reordering = self.tells(Lie::ReorderedPayouts);

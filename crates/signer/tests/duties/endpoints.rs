@@ -9,6 +9,7 @@ use crate::world::World;
 #[test]
 fn a_retired_keys_signers_call_one_another_where_their_newest_cards_say() {
     let mut world = World::funded(4, 8, 10);
+    world.bequeaths = false;
     let old_address = world.state.active().unwrap().group_key.script();
     let node = &mut world.net.nodes[1];
     node.card = Card::new("s1", "moved:1", &node.identity, &node.encryption, &node.custodian);

@@ -364,6 +364,7 @@ fn a_retired_keys_move_that_full_mempools_refuse_gets_a_child_once_it_is_signed(
         let mut world = World::unfounded(4, 8, 400).sponsored();
         world.run_until("a key", |world| world.state.active().is_some());
         let retired = world.state.active().unwrap().group_key.script();
+        world.bequeaths = false;
         world.rotate(4..8);
         world.await_retirement();
         world.fund(400);

@@ -91,6 +91,7 @@ impl Cornered {
         let call = Call::Sign {
             session: SessionId(0),
             subject,
+            shares: federation::CeremonyId(0),
             first_message,
             first_nonce,
             request: session.unwrap().request().clone(),

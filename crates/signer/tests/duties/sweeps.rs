@@ -50,6 +50,7 @@ fn payouts_keep_their_order_and_pace_across_disjoint_committees() {
     world.loaded = true;
     world.rotate(4..8);
     world.await_retirement();
+    world.run_until("the bequest", |world| world.state.unbequeathed().next().is_none());
     world.run_for(ms(500));
     assert!(worst(&world.waits_from(0)) <= 20);
     let payouts =

@@ -3,6 +3,7 @@
 use secp256k1::{Parity, XOnlyPublicKey};
 use serde::{Deserialize, Serialize};
 
+use super::GroupKey;
 use crate::curve::Point;
 use crate::hash::Hasher;
 use crate::{MAX_MEMBERS, MemberIndex};
@@ -18,6 +19,8 @@ pub struct Context {
     pub threshold: u16,
     /// The key that each member's shares are encrypted to, in the members' order.
     pub encryption_keys: Vec<XOnlyPublicKey>,
+    /// The key that the members get shares of, unless they make a new one. Its holders are then the dealers.
+    pub reshares: Option<GroupKey>,
 }
 
 impl Context {
@@ -32,6 +35,17 @@ impl Context {
         (0..=u16::MAX).map(MemberIndex).take(self.encryption_keys.len())
     }
 
+    /// Everyone who may deal, in order.
+    pub fn dealers(&self) -> impl Iterator<Item = MemberIndex> + use<> {
+        let holders = self.reshares.as_ref().map(|key| key.verification_shares.len());
+        (0..=u16::MAX).map(MemberIndex).take(holders.unwrap_or(self.encryption_keys.len()))
+    }
+
+    /// How many dealings it takes.
+    pub fn dealings_needed(&self) -> u16 {
+        self.reshares.as_ref().map_or(self.threshold, GroupKey::threshold)
+    }
+
     pub(super) fn encryption_key(&self, member: MemberIndex) -> Option<Point> {
         self.encryption_keys.get(usize::from(member)).map(|key| Point(key.public_key(Parity::Even)))
     }
@@ -42,6 +56,10 @@ impl Context {
             .with(self.federation)
             .with(self.ceremony.to_be_bytes())
             .with(u32::from(self.threshold).to_be_bytes());
-        self.encryption_keys.iter().map(XOnlyPublicKey::serialize).fold(head, Hasher::with).finish()
+        let hash =
+            self.encryption_keys.iter().map(XOnlyPublicKey::serialize).fold(head, Hasher::with).finish();
+        self.reshares.as_ref().map_or(hash, |key| {
+            Hasher::new("ledgerline/keygen/reshare/v1").with(hash).with(key.transcript_hash).finish()
+        })
     }
 }

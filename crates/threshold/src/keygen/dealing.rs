@@ -68,6 +68,9 @@ pub enum Flaw {
     /// A copied ephemeral key.
     #[error("does not prove possession of its ephemeral key")]
     EphemeralKeyProof,
+    /// In a resharing, any other would move the key.
+    #[error("does not have the dealer's share as its constant term")]
+    ConstantTerm,
 }
 
 impl Dealing {
@@ -79,6 +82,15 @@ impl Dealing {
         context: &Context,
         dealer: MemberIndex,
         secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Self {
+        Self::deal_from(context, dealer, &secret.scalar(), rng)
+    }
+
+    pub(super) fn deal_from(
+        context: &Context,
+        dealer: MemberIndex,
+        secret: &SecretScalar,
         rng: &mut (impl RngCore + CryptoRng),
     ) -> Self {
         assert!(context.is_valid(), "a ceremony needs 1 <= t <= n <= 128");
@@ -97,6 +109,7 @@ impl Dealing {
     /// Reads what `dealer` posted, and checks all that can be checked without a secret.
     pub fn check(bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, DealingError> {
         Self::parse(bytes, context, dealer)
+            .and_then(|dealing| dealing.check_constant_term(context))
             .and_then(Self::check_proofs)
             .map_err(|flaw| DealingError { dealer, flaw })
     }
@@ -135,7 +148,7 @@ impl Dealing {
     }
 
     /// The polynomial that was dealt, if `secret` is the key that it was dealt with.
-    pub(super) fn polynomial(&self, context: &Context, secret: &Secret) -> Option<Polynomial> {
+    pub(super) fn polynomial(&self, context: &Context, secret: &SecretScalar) -> Option<Polynomial> {
         let polynomial = Polynomial::derive(context, self.dealer(), secret, self.body.ephemeral_key);
         (polynomial.commitments() == self.body.commitments).then_some(polynomial)
     }
@@ -162,7 +175,7 @@ impl Dealing {
 
     fn parse(mut bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, Flaw> {
         let (t, n) = (usize::from(context.threshold), context.encryption_keys.len());
-        if !context.is_valid() || usize::from(dealer) >= n {
+        if !context.is_valid() || !context.dealers().any(|it| it == dealer) {
             return Err(Flaw::Stranger);
         }
         if bytes.len() != 64 * t + 64 + 32 * n + 128 {
@@ -183,6 +196,15 @@ impl Dealing {
             constant_term_proof: proof(&mut bytes)?,
             ephemeral_key_proof: proof(&mut bytes)?,
         })
+    }
+
+    fn check_constant_term(self, context: &Context) -> Result<Self, Flaw> {
+        let owed = context.reshares.as_ref().and_then(|key| key.verification_share(self.dealer()));
+        if owed.is_none_or(|owed| owed == self.body.commitments[0]) {
+            Ok(self)
+        } else {
+            Err(Flaw::ConstantTerm)
+        }
     }
 
     fn check_proofs(self) -> Result<Self, Flaw> {
@@ -238,15 +260,8 @@ impl Body {
         }
     }
 
-    /// The one-time pad that hides `member`'s share.
     fn pad(&self, member: MemberIndex, shared_point: Point) -> Scalar {
-        Hasher::new("ledgerline/keygen/pad/v1")
-            .with(self.context_hash)
-            .with(self.dealer.to_bytes())
-            .with(member.to_bytes())
-            .with(self.ephemeral_key.to_bytes())
-            .with(shared_point.to_bytes())
-            .scalar()
+        pad(&self.context_hash, (self.dealer, self.ephemeral_key), member, shared_point)
     }
 
     fn to_bytes(&self) -> Vec<u8> {
@@ -263,6 +278,22 @@ impl Body {
     fn hash(&self, tag: &str) -> [u8; 32] {
         tagged_hash(tag, &[&self.context_hash, &self.dealer.to_bytes(), &self.to_bytes()])
     }
+}
+
+/// The one-time pad that hides `member`'s share.
+pub(super) fn pad(
+    context_hash: &[u8; 32],
+    (dealer, ephemeral_key): (MemberIndex, Point),
+    member: MemberIndex,
+    shared_point: Point,
+) -> Scalar {
+    Hasher::new("ledgerline/keygen/pad/v1")
+        .with(context_hash)
+        .with(dealer.to_bytes())
+        .with(member.to_bytes())
+        .with(ephemeral_key.to_bytes())
+        .with(shared_point.to_bytes())
+        .scalar()
 }
 
 fn take<'a, const N: usize>(bytes: &mut &'a [u8]) -> Result<&'a [u8; N], Flaw> {

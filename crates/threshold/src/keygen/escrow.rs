@@ -17,7 +17,7 @@ use secp256k1::{Parity, XOnlyPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Context, Dealing, polynomial::Polynomial};
+use super::{Context, Dealing, Share, polynomial::Polynomial};
 use crate::arithmetic::{arithmetic, xy};
 use crate::curve::{Point, PublicScalar, SecretScalar, random_bytes};
 use crate::hash::Hasher;
@@ -75,6 +75,27 @@ impl Escrow {
         dealing: &Dealing,
         members: MemberSet,
         secret: &Secret,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Option<Self> {
+        Self::made_with(context, dealing, members, &secret.scalar(), rng)
+    }
+
+    /// The same for a dealing that [reshared](Dealing::reshare) this share.
+    pub fn of_reshared(
+        context: &Context,
+        dealing: &Dealing,
+        members: MemberSet,
+        share: &Share,
+        rng: &mut (impl RngCore + CryptoRng),
+    ) -> Option<Self> {
+        Self::made_with(context, dealing, members, &share.scalar, rng)
+    }
+
+    fn made_with(
+        context: &Context,
+        dealing: &Dealing,
+        members: MemberSet,
+        secret: &SecretScalar,
         rng: &mut (impl RngCore + CryptoRng),
     ) -> Option<Self> {
         let (subject, polynomial) =

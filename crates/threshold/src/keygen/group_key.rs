@@ -6,7 +6,7 @@ use secp256k1::{PublicKey, XOnlyPublicKey, schnorr};
 use serde::{Deserialize, Serialize};
 
 use super::polynomial::PublicPolynomial;
-use super::{Context, Dealing};
+use super::{Combining, Context, Dealing};
 use crate::arithmetic::arithmetic;
 use crate::curve::Point;
 use crate::hash::{Hasher, tagged_hash};
@@ -50,17 +50,29 @@ pub enum DeriveError {
     /// Nobody can bring this about without breaking SHA-256.
     #[error("a key or a share is zero")]
     Degenerate,
+    /// No dealings that pass [`Dealing::check`] can bring this about.
+    #[error("the dealings do not add up to the key that is reshared")]
+    OtherKey,
 }
 
 impl GroupKey {
     /// Derives the key from the counted dealings, which must be at least t, in their dealers' order.
     pub fn derive(context: &Context, dealings: &[&Dealing]) -> Result<Self, DeriveError> {
+        if context.reshares.is_some() {
+            let mut combining = Combining::new(context, dealings)?;
+            loop {
+                if let Some(key) = combining.step(context, dealings)? {
+                    return Ok(key);
+                }
+            }
+        }
         let transcript = Transcript::new(context, dealings)?;
+        let sum = sum_of(context, dealings);
         let offset = ProjectivePoint::mul_by_generator(&transcript.offset);
         let finite = |point| Point::from_affine(point).ok_or(DeriveError::Degenerate);
 
-        let internal = (transcript.sum.constant_term() + offset).to_affine();
-        let images = transcript.sum.images().take(context.encryption_keys.len());
+        let internal = (sum.constant_term() + offset).to_affine();
+        let images = sum.images().take(context.encryption_keys.len());
         let images: Vec<_> = images.map(|image| image + offset).collect();
         let images = ProjectivePoint::batch_normalize(images.as_slice());
         Ok(Self {
@@ -120,15 +132,14 @@ impl GroupKey {
 /// The counted dealings, taken together.
 pub(super) struct Transcript {
     pub hash: [u8; 32],
-    pub sum: PublicPolynomial,
     /// Added to the key and to every share. Without it, the last dealer could make its own share zero, and so
-    /// spoil the ceremony with a dealing that nobody can complain about.
+    /// spoil the ceremony with a dealing that nobody can complain about. A resharing adds it to the linear coefficient.
     pub offset: Scalar,
 }
 
 impl Transcript {
     pub fn new(context: &Context, dealings: &[&Dealing]) -> Result<Self, DeriveError> {
-        let (context_hash, threshold) = (context.hash(), context.threshold);
+        let (context_hash, threshold) = (context.hash(), context.dealings_needed());
         if dealings.len() < usize::from(threshold).max(1) {
             return Err(DeriveError::TooFewDealings { counted: dealings.len(), threshold });
         }
@@ -144,14 +155,19 @@ impl Transcript {
             .iter()
             .fold(head, |hasher, dealing| hasher.with(dealing.dealer().to_bytes()).with(dealing.to_bytes()))
             .finish();
-        let of_degree = |degree: usize| {
-            dealings.iter().filter_map(|it| it.body.commitments.get(degree)).copied().collect()
-        };
-        let sum = PublicPolynomial::new(
-            arithmetic().sums(&(0..threshold.into()).map(of_degree).collect::<Vec<_>>()),
-        );
-        Ok(Self { hash, sum, offset: Hasher::new("ledgerline/keygen/offset/v1").with(hash).scalar() })
+        let offset = Hasher::new("ledgerline/keygen/offset/v1").with(hash).scalar();
+        let has_no_linear_term = context.reshares.is_some() && context.threshold == 1;
+        Ok(Self { hash, offset: if has_no_linear_term { Scalar::ZERO } else { offset } })
     }
+}
+
+/// The sum of the dealings' polynomials.
+pub(super) fn sum_of(context: &Context, dealings: &[&Dealing]) -> PublicPolynomial {
+    let of_degree =
+        |degree: usize| dealings.iter().filter_map(|it| it.body.commitments.get(degree)).copied().collect();
+    PublicPolynomial::new(
+        arithmetic().sums(&(0..context.threshold.into()).map(of_degree).collect::<Vec<_>>()),
+    )
 }
 
 /// `PublicKey`'s own serde form is compressed, and costs a square root to read.

@@ -30,6 +30,31 @@ pub fn bad_shares_with_escrow(
     victims: MemberSet,
     rng: &mut (impl RngCore + CryptoRng),
 ) -> Vec<u8> {
+    cheating(context, dealer, &secret.scalar(), victims, rng)
+}
+
+/// The same for a resharing.
+pub fn bad_reshare(
+    context: &Context,
+    share: &Share,
+    victims: MemberSet,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Vec<u8> {
+    cheating(context, share.member, &share.scalar, victims, rng)
+}
+
+/// A resharing of the share's negation, whose constant term has the right x coordinate.
+pub fn negated_reshare(context: &Context, share: &Share, rng: &mut (impl RngCore + CryptoRng)) -> Vec<u8> {
+    Dealing::deal_from(context, share.member, &SecretScalar::new(-share.scalar.expose()), rng).to_bytes()
+}
+
+fn cheating(
+    context: &Context,
+    dealer: MemberIndex,
+    secret: &SecretScalar,
+    victims: MemberSet,
+    rng: &mut (impl RngCore + CryptoRng),
+) -> Vec<u8> {
     let (polynomial, ephemeral) = Polynomial::fresh(context, dealer, secret, rng);
     let mut body = Body::new(context, dealer, &polynomial, &ephemeral);
     victims.iter().for_each(|victim| body.encrypted_shares[usize::from(victim)].0 += Scalar::ONE);
@@ -46,7 +71,7 @@ pub fn spoilt_escrow(
     rng: &mut (impl RngCore + CryptoRng),
 ) -> Option<Escrow> {
     let subject = Subject::new(context, dealing, members)?;
-    let polynomial = dealing.polynomial(context, secret)?;
+    let polynomial = dealing.polynomial(context, &secret.scalar())?;
     let mut rounds = subject.draw_rounds(&polynomial, rng);
     for round in rounds.iter_mut().take(spoilt) {
         *round.pads.last_mut()? = SecretScalar::random(rng);

@@ -8,6 +8,8 @@
 //! 4. From the dealings that are counted, anyone derives the [`GroupKey`], and each member its [`Share`].
 //! 5. Each member [proves](Share::prove) that it holds its share.
 //!
+//! The same steps [reshare](Dealing::reshare) a key that exists, if the [`Context`] names one.
+//!
 //! No step keeps a secret for the next. A member that restarts needs only the log and its encryption key.
 
 mod complaint;
@@ -18,6 +20,7 @@ mod group_key;
 #[cfg(feature = "misbehave")]
 pub mod misbehave;
 mod polynomial;
+mod reshare;
 mod share;
 
 pub use complaint::Complaint;
@@ -25,4 +28,5 @@ pub use context::Context;
 pub use dealing::{Dealing, DealingError, Flaw};
 pub use escrow::Escrow;
 pub use group_key::{DeriveError, GroupKey};
+pub use reshare::{Combining, EncryptedShares};
 pub use share::Share;

@@ -4,10 +4,10 @@ use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{CryptoRng, RngCore};
 
 use super::Context;
+use crate::MemberIndex;
 use crate::arithmetic::{arithmetic, horner, times_small};
 use crate::curve::{Point, SecretScalar, random_bytes};
 use crate::hash::Hasher;
-use crate::{MemberIndex, Secret};
 
 pub(super) struct Polynomial(pub Vec<SecretScalar>);
 
@@ -17,7 +17,7 @@ impl Polynomial {
     pub fn fresh(
         context: &Context,
         dealer: MemberIndex,
-        secret: &Secret,
+        secret: &SecretScalar,
         rng: &mut (impl RngCore + CryptoRng),
     ) -> (Self, SecretScalar) {
         let hasher = keyed("ledgerline/keygen/ephemeral/v1", context, dealer, secret);
@@ -26,12 +26,21 @@ impl Polynomial {
         (Self::derive(context, dealer, secret, ephemeral_key), ephemeral)
     }
 
-    /// The coefficients are hashed from the dealer's encryption key, so that it can make an escrow after a restart.
+    /// The coefficients are hashed from the dealer's `secret`, so that it can make an escrow after a restart. That is
+    /// its encryption key, or in a resharing its share, which is then the constant term too.
     /// The ephemeral key makes those of each dealing different.
-    pub fn derive(context: &Context, dealer: MemberIndex, secret: &Secret, ephemeral_key: Point) -> Self {
+    pub fn derive(
+        context: &Context,
+        dealer: MemberIndex,
+        secret: &SecretScalar,
+        ephemeral_key: Point,
+    ) -> Self {
         let seeded =
             keyed("ledgerline/keygen/coefficient/v1", context, dealer, secret).with(ephemeral_key.to_bytes());
-        let coefficient = |degree: u32| SecretScalar::new(seeded.clone().with(degree.to_be_bytes()).scalar());
+        let coefficient = |degree: u32| match degree {
+            0 if context.reshares.is_some() => SecretScalar::new(*secret.expose()),
+            _ => SecretScalar::new(seeded.clone().with(degree.to_be_bytes()).scalar()),
+        };
         Self((0..context.threshold.into()).map(coefficient).collect())
     }
 
@@ -52,8 +61,8 @@ impl Polynomial {
 }
 
 /// The start of a hash that only this dealer can compute, and only for this ceremony.
-fn keyed(tag: &str, context: &Context, dealer: MemberIndex, secret: &Secret) -> Hasher {
-    Hasher::new(tag).with(secret.scalar().to_bytes()).with(context.hash()).with(dealer.to_bytes())
+fn keyed(tag: &str, context: &Context, dealer: MemberIndex, secret: &SecretScalar) -> Hasher {
+    Hasher::new(tag).with(secret.to_bytes()).with(context.hash()).with(dealer.to_bytes())
 }
 
 /// A polynomial "in the exponent". A sum of commitments may hold the point at infinity, and so may this.

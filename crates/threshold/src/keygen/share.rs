@@ -5,7 +5,8 @@ use std::fmt;
 use rand::{CryptoRng, RngCore};
 use secp256k1::schnorr;
 
-use super::group_key::Transcript;
+use super::group_key::{Transcript, sum_of};
+use super::reshare;
 use super::{Context, Dealing, DeriveError, Escrow, GroupKey};
 use crate::curve::{Point, SecretScalar};
 use crate::{MemberIndex, Secret};
@@ -47,7 +48,7 @@ impl Share {
         let parts = Dealing::decrypt_all(dealings, me, secret).into_iter().zip(dealings);
         let parts = parts.map(|(part, dealing)| part.ok_or(DeriveError::BadShare(dealing.dealer())));
         let mut parts = parts.collect::<Result<Vec<_>, _>>()?;
-        if !transcript.sum.commits_to(me, &add_up(&parts)) {
+        if context.reshares.is_some() || !sum_of(context, dealings).commits_to(me, &add_up(&parts)) {
             for (dealing, part) in dealings.iter().zip(&mut parts) {
                 if !dealing.commitments().commits_to(me, part) {
                     let opened =
@@ -56,7 +57,13 @@ impl Share {
                 }
             }
         }
-        let scalar = SecretScalar::new(transcript.offset + add_up(&parts).expose());
+        let scalar = SecretScalar::new(match context.reshares {
+            Some(_) => {
+                let weights = reshare::weights(dealings.iter().map(|it| it.dealer()));
+                reshare::share_of(me, &weights, parts.iter().map(SecretScalar::expose), transcript.offset)
+            }
+            None => transcript.offset + add_up(&parts).expose(),
+        });
         Self::new(me, scalar).ok_or(DeriveError::Degenerate)
     }
 

@@ -38,11 +38,6 @@ impl SignerSet {
 
     /// The Lagrange coefficient at 0 of one of the signers. All of it is public.
     pub fn weight(&self, member: MemberIndex) -> Scalar {
-        let mine = Scalar::from(member.abscissa());
-        let others =
-            self.0.iter().filter(|&&other| other != member).map(|other| Scalar::from(other.abscissa()));
-        let (numerator, denominator) =
-            others.fold((Scalar::ONE, Scalar::ONE), |(n, d), theirs| (n * theirs, d * (theirs - mine)));
-        numerator * denominator.invert_vartime().expect("signers are distinct")
+        member.weight_among(&self.0)
     }
 }

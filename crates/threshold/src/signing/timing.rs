@@ -25,8 +25,13 @@ const BATCH: usize = 500;
 /// The key of a committee of one, and its share.
 fn lone_member() -> (GroupKey, Share) {
     let (secret, me) = (Secret::generate(&mut thread_rng()), MemberIndex(0));
-    let context =
-        Context { federation: [1; 32], ceremony: 0, threshold: 1, encryption_keys: vec![secret.public()] };
+    let context = Context {
+        federation: [1; 32],
+        ceremony: 0,
+        threshold: 1,
+        encryption_keys: vec![secret.public()],
+        reshares: None,
+    };
     let dealing = Dealing::deal(&context, me, &secret, &mut thread_rng());
     (
         GroupKey::derive(&context, &[&dealing]).unwrap(),

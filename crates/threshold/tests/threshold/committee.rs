@@ -21,7 +21,8 @@ impl Ceremony {
         let mut rng = ChaCha20Rng::seed_from_u64(seed);
         let secrets: Vec<_> = (0..members).map(|_| Secret::generate(&mut rng)).collect();
         let encryption_keys = secrets.iter().map(Secret::public).collect();
-        let context = Context { federation: rng.r#gen(), ceremony: 7, threshold, encryption_keys };
+        let context =
+            Context { federation: rng.r#gen(), ceremony: 7, threshold, encryption_keys, reshares: None };
         Self { context, secrets, rng }
     }
 

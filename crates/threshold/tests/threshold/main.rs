@@ -5,5 +5,6 @@ mod escrows;
 mod keygen_attacks;
 mod offsets;
 mod properties;
+mod resharing;
 mod second_auditor;
 mod signing_attacks;

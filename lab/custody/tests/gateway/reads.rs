@@ -222,14 +222,14 @@ async fn a_leaving_member_is_told_when(bank: &Bank) -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_are_told_of_a_move_that_lacks_its_signers_and_its_coin_is_never_called_covered()
 -> Result<()> {
-    let bank = Bank::open(Options { spares: 4, ..Options::quick().with("grace_blocks", 2) }).await?;
+    let bank = Bank::open(Options { spares: 4, ..Options::quick().with("grace_blocks", 300) }).await?;
     let script_pubkey = bank.recorder.state().active().context("no key")?.group_key.script();
-    bank.recorder.await_handover(&bank.devnet.rotate(&Rotation::to("s5-s8")?).await?).await?;
-    bank.devnet.kill_together(&["s1", "s2", "s3", "s4"].map(String::from))?;
+    bank.recorder.hand_over_without(&bank.devnet, "s5-s8", &["s1", "s2", "s3", "s4"]).await?;
     let late = TxOut { value: Amount::from_sat(5_000_000), script_pubkey: script_pubkey.clone() };
     bank.devnet.ledger().pay(&[late], true).await?;
     let is_told = |alarm: &Alarm| {
-        alarm.code == "deposits_held" && alarm.message.contains("needs its operators: epoch 0")
+        alarm.code == "deposits_stranded"
+            && alarm.message.contains("epoch 0 that cannot move, since its key is not inherited")
     };
     eventually("the alarm", async || bank.gateways[0].alarms().await.ok()?.items.into_iter().find(is_told))
         .await?;
@@ -261,6 +261,35 @@ async fn operators_are_told_of_a_move_that_lacks_its_signers_and_its_coin_is_nev
     let (passed, said) = custody("audit --genesis genesis.toml").await?;
     assert!(!passed && said.contains("NO, short by"), "{said}");
     assert_eq!(verdict(&bank.ask(0, &bank.request(0, 10_000)).await), "200", "a stranger stops nothing");
+
+    let names_them =
+        |alarm: &Alarm| alarm.code == "bequest_failed" && alarm.message.contains("s1, s2, s3, s4");
+    eventually("the alarm", async || {
+        bank.gateways[0].alarms().await.ok()?.items.into_iter().find(names_them)
+    })
+    .await?;
+    assert!(custody("status").await?.1.contains("NOT YET INHERITED from the members of epoch 0"));
+    let (passed, said) = custody("motion --genesis genesis.toml new forfeit 0 --out forfeit.motion").await?;
+    assert!(passed && said.contains("2 that are held now, with 100,005,000,000 sat"), "{said}");
+    bank.devnet.vote(Action::Forfeit { epoch: federation::Epoch(0) }).await?;
+    let after = bank.gateways[0].reserves().await?;
+    assert_eq!(
+        (after.lost.amount, after.held.count, after.shortfall),
+        (reserves.frozen_held, 0, Some(Amount::ZERO))
+    );
+    assert_eq!(
+        bank.gateways[0].all_deposits(None).await?.iter().filter(|it| it.lost && it.reason.is_some()).count(),
+        2
+    );
+    assert!(custody("status").await?.1.contains("retired, FORFEITED"));
+    let with_ledger = format!("audit --genesis genesis.toml --ledger {}", bank.devnet.manifest().ledger);
+    for command in ["status", &with_ledger] {
+        let (passed, said) = custody(command).await?;
+        assert!(
+            passed && said.contains("yes; 100,005,000,000 sat paid to forfeited keys are lost"),
+            "{said}"
+        );
+    }
     Ok(())
 }
 

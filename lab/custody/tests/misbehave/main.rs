@@ -7,7 +7,6 @@
 mod absentees;
 mod liars;
 mod nonces;
-mod scan;
 mod secrets;
 
 /// The binary under test.

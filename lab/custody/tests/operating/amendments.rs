@@ -33,7 +33,7 @@ async fn one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_f
     founders.operators[DAVE].hot.assert_fails(step("may-leave"), "dave is still needed").await;
     founders.vote([0, BOB, CAROL]).await;
     founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
-    assert!(founders.operators[DAVE].hot.step("may-leave").await.starts_with("Yes, for good"));
+    assert!(founders.operators[DAVE].hot.retry_script(step("may-leave")).await.starts_with("Yes, for good"));
 
     // With Bob's replica gone too, the log needs Erin's.
     for (operator, role) in [(DAVE, "signer"), (DAVE, "bulletin"), (BOB, "bulletin")] {

@@ -507,7 +507,7 @@ async fn expired_keys_are_renewed_with_one_command_and_a_second_signer() {
     founders.vote([0, BOB, CAROL]).await;
     founders.alice().run("custody watch --epoch 1").await;
     for operator in &mut founders.operators {
-        operator.hot.step("may-retire-keys").await;
+        operator.hot.retry("may-retire-keys").await;
         operator.hot.kill("signer").await;
     }
     founders.assert_pays().await;

@@ -28,15 +28,14 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     vote_one_by_one(&mut founders).await;
     founders.operators[0].hot.set("EPOCH", 1).step("watch-rotation").await;
     founders.operators[DAVE].hot.assert_fails(step("may-leave"), "dave is still needed").await;
-    assert!(founders.operators[DAVE].hot.step("may-stop-signer").await.starts_with("Yes, for good"));
+    assert!(
+        founders.operators[DAVE].hot.retry_script(step("may-stop-signer")).await.starts_with("Yes, for good")
+    );
     founders.operators[DAVE].hot.kill("signer").await;
 
-    // With Bob gone too, the new key needs Erin, and the old one cannot sign until Dave comes back.
+    // With Bob gone too, both keys need Erin.
     founders.operators[BOB].hot.kill("signer").await;
     let late = founders.pay(&old_instructions, 70_000).await;
-    founders.alice().await_json("list held", "/items/0/releasable", false).await;
-    founders.alice().assert_fails(&format!("custody motion new release {late}"), "not yet settled").await;
-    founders.operators[DAVE].hot.start("signer");
     let held = founders.alice().await_json("list held", "/items/0/releasable", true).await;
     assert_eq!(held["items"][0]["reason"], "late");
     let listed = founders.alice().step("held").await;
@@ -55,9 +54,9 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     assert!(founders.alice().step("try-release").await.contains(&format!("(rules {})", federation::RULES)));
 }
 
-/// The runbook's remedy, by operators who have kept only what it tells them to keep.
+/// One of the heirs is gone too.
 #[tokio::test]
-async fn a_late_deposit_is_released_once_leavers_start_their_signers_from_their_key_files() {
+async fn a_late_deposit_is_released_although_a_leaver_has_destroyed_its_keys() {
     let mut founders = Founders::found().await;
     let old_instructions = founders.depositor.step("deposit").await;
     bring_in_erin(&mut founders).await;
@@ -66,16 +65,12 @@ async fn a_late_deposit_is_released_once_leavers_start_their_signers_from_their_
     founders.operators[DAVE].hot.retry("may-stop-signer").await;
     for operator in &mut founders.operators[CAROL..=DAVE] {
         operator.hot.kill("signer").await;
-        operator.hot.run("rm -r signer-data signer.toml").await;
+        operator.hot.run("rm -r signer-data signer.toml signer.key").await;
     }
     founders.operators[DAVE].cold.run("rm custodian.key").await;
 
     let late = founders.pay(&old_instructions, 70_000).await;
-    founders.alice().await_json("list held", "/items/0/releasable", false).await;
-    founders.alice().await_json("list transactions", "/items/0/purpose", "move").await;
-
-    founders.operators[DAVE].configure_signer().await;
-    founders.operators[DAVE].hot.start("signer");
+    assert!(founders.alice().run("custody status || true").await.contains("retired, inherited by epoch 1"));
     founders.alice().await_json("list held", "/items/0/releasable", true).await;
     founders.operators[0].hot.set("DEPOSIT", late).step("propose-release").await;
     founders.vote([0, BOB, ERIN]).await;

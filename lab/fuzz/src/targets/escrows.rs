@@ -23,7 +23,7 @@ static CEREMONY: LazyLock<Ceremony> = LazyLock::new(|| {
     let rng = &mut rng();
     let secrets: Vec<_> = (0..4).map(|_| Secret::generate(rng)).collect();
     let encryption_keys = secrets.iter().map(Secret::public).collect();
-    let context = Context { federation: [7; 32], ceremony: 1, threshold: 2, encryption_keys };
+    let context = Context { federation: [7; 32], ceremony: 1, threshold: 2, encryption_keys, reshares: None };
     let bad =
         misbehave::bad_shares_with_escrow(&context, LIAR, &secrets[0], VICTIMS.into_iter().collect(), rng);
     let dealings = [

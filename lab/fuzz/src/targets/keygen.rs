@@ -24,7 +24,7 @@ static CEREMONY: LazyLock<Ceremony> = LazyLock::new(|| {
     let rng = &mut rng();
     let mut secrets: Vec<_> = (0..4).map(|_| Secret::generate(rng)).collect();
     let encryption_keys = secrets.iter().map(Secret::public).collect();
-    let context = Context { federation: [7; 32], ceremony: 1, threshold: 3, encryption_keys };
+    let context = Context { federation: [7; 32], ceremony: 1, threshold: 3, encryption_keys, reshares: None };
     let dealings: Vec<_> = context
         .members()
         .zip(&secrets)

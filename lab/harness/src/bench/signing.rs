@@ -40,7 +40,8 @@ impl Committee {
     pub fn generate(threshold: u16, members: u16) -> Result<(Self, Duration)> {
         let secrets: Vec<_> = (0..members).map(|_| Secret::generate(&mut thread_rng())).collect();
         let encryption_keys = secrets.iter().map(Secret::public).collect();
-        let context = Context { federation: rand::random(), ceremony: 0, threshold, encryption_keys };
+        let context =
+            Context { federation: rand::random(), ceremony: 0, threshold, encryption_keys, reshares: None };
 
         let start = ThreadTime::now();
         let deal = |(dealer, secret)| Dealing::deal(&context, dealer, secret, &mut thread_rng()).to_bytes();

@@ -12,6 +12,7 @@ mod cuts;
 mod faults;
 mod greedy;
 mod handover;
+mod heirs;
 mod machines;
 mod outsiders;
 mod report;
@@ -99,8 +100,9 @@ pub async fn run(
         Usage("the greedy profile has attacks, and no --faults".into())
     );
     ensure!(
-        plan.profile != FaultProfile::Cut || plan.faults.is_empty() && plan.handovers == 2,
-        Usage("the profile `cut` has two handovers, and no --faults".into())
+        !matches!(plan.profile, FaultProfile::Cut | FaultProfile::Heirs)
+            || plan.faults.is_empty() && plan.handovers == 2,
+        Usage("this profile has two handovers, and no --faults".into())
     );
     let (options, plan) = &with_profile(options, plan);
     let devnet = Devnet::scratch(binary, &with_defaults(options, plan))?;
@@ -117,8 +119,9 @@ pub async fn run(
     for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
         fs::write(devnet.clock_file(&node.name), 0_i64.to_le_bytes())?;
     }
+    let lies = if plan.profile == FaultProfile::Heirs { &[] } else { &plan.lies[..] };
     // They have a generator of their own, so that a seed's faults are the same in a build that cannot lie.
-    let liars = Script::new(&devnet, ChaCha8Rng::seed_from_u64(!plan.seed), &[]).liars(&plan.lies);
+    let liars = Script::new(&devnet, ChaCha8Rng::seed_from_u64(!plan.seed), &[]).liars(lies);
     for name in devnet.names(Role::Signer).iter().filter(|_| !plan.lies.is_empty()) {
         evidence::misbehave(&devnet, name, liars.get(name).map_or(&[], Vec::as_slice))?;
     }
@@ -145,6 +148,7 @@ pub async fn run(
                 world.braking(plan, world.endure(plan, &mut script)).await
             }
             None if plan.profile == FaultProfile::Cut => world.endure_cuts(plan).await,
+            None if plan.profile == FaultProfile::Heirs => world.endure_bequests(plan).await,
             None => world.endure(plan, &mut script).await,
         }
     };
@@ -177,6 +181,9 @@ fn with_profile(options: &Options, plan: &Plan) -> (Options, Plan) {
     }
     if plan.profile == FaultProfile::Cut {
         return (cuts::with_spares(options), Plan { lies: Vec::new(), ..plan });
+    }
+    if plan.profile == FaultProfile::Heirs {
+        return (Options { spares: 2 * options.signers, ..options.clone() }, plan);
     }
     if plan.profile == FaultProfile::Braked {
         return (brake::with_limit(options), plan);

@@ -88,6 +88,8 @@ pub enum FaultProfile {
     Braked,
     /// More replicas are destroyed than the log can bear, and people cut it.
     Cut,
+    /// Every member is replaced twice and the leavers' files are deleted, and then somebody pays the first address.
+    Heirs,
 }
 
 /// What can go wrong.
@@ -163,7 +165,7 @@ impl FaultProfile {
                 let all = <Kind as clap::ValueEnum>::value_variants().iter().copied();
                 all.filter(|kind| !kind.is_outsiders()).collect()
             }
-            Self::Greedy | Self::Cut => Vec::new(),
+            Self::Greedy | Self::Cut | Self::Heirs => Vec::new(),
             Self::HostileLedger | Self::PatientLedger | Self::Priced => {
                 [&Kind::OUTSIDERS[..], &[Kind::Reorganisation, Kind::LostMempool]].concat()
             }

@@ -183,6 +183,7 @@ pub(super) fn is_approved(history: &History, motion: &Motion, epoch: &Activation
 fn check_transcript(history: &History, activation: &Activation, committee: &Committee) -> Verdict {
     let id = activation.ceremony;
     let context = Context {
+        reshares: None,
         federation: history.genesis.id.0,
         ceremony: id.0,
         threshold: committee.threshold,

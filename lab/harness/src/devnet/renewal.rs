@@ -15,7 +15,7 @@ impl Devnet {
     /// Gives each of these signers a new key file and card, under the same name and custodian, and restarts it.
     ///
     /// A devnet has one process for each name, so they must have been rotated out first. Each old file stays in its
-    /// node's folder, named after its identity, since a late deposit could need it.
+    /// node's folder, named after its identity, in case a key was never inherited from it.
     pub async fn renew(&self, names: &[String]) -> Result<Vec<Card>> {
         let (state, mut cards) = (follow::caught_up(&self.federation).await?.state(), self.cards()?);
         let mut places = Vec::new();
@@ -23,6 +23,10 @@ impl Devnet {
             let place = cards.iter().position(|card| card.name == *name);
             let place = place.ok_or_else(|| Usage(format!("the devnet has no signer {name}")))?;
             ensure!(!state.is_serving(&cards[place].identity), "{name} is still needed: rotate it out first");
+            ensure!(
+                state.to_bequeath(&cards[place].identity).next().is_none(),
+                "{name} has yet to bequeath a key"
+            );
             ensure!(self.dir.join(name).join(KEY_FILE).exists(), "the keys of {name} are on another host");
             places.push(place);
         }

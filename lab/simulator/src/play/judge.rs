@@ -74,6 +74,14 @@ impl World {
             {
                 self.findings.failures.push(format!("{member} is honest, and was excluded for {reason:?}"));
             }
+            if let Event::Inherited { liars, .. } = event
+                && let Some(honest) =
+                    liars.iter().find(|it| !self.scenario.corrupt.iter().any(|liar| name(*liar) == **it))
+            {
+                self.findings
+                    .failures
+                    .push(format!("{honest} is honest, and was named as a liar in a bequest"));
+            }
             if self.scenario.is_greedy {
                 self.mind_the_honest(event);
             }
@@ -154,7 +162,7 @@ impl World {
 
     fn undone(&self, state: &State) -> Option<&'static str> {
         let settled = state.settled_height();
-        let is_owed = |epoch| state.epoch(epoch).is_some_and(|record| record.retired_time.is_none());
+        let is_owed = |epoch| state.holders(epoch).retired_time.is_none();
         let stuck =
             state.vault().flights().filter(|flight| flight.orphaned || is_owed(flight.planned.signer));
         let duties = [
@@ -165,6 +173,10 @@ impl World {
             (self.is_settled_on_chain(state), "the settled block is not on the chain"),
             (settled > self.people.last_order_tip, "blocks do not settle"),
             (self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
+            (
+                !self.scenario.awaits_bequests() || state.unbequeathed().next().is_none(),
+                "a retired key is not inherited",
+            ),
             (self.has_amended(state), "an amendment has not been carried"),
             (!state.is_paused(), "P4 is broken: a pause goes on that no honest member wants"),
             (self.people.undecided.is_empty(), "a request is undecided"),
@@ -363,6 +375,9 @@ fn milestone(event: &Event) -> Option<&'static str> {
         Event::DepositCredited { .. } => "deposits credited",
         Event::DepositHeld { .. } => "deposits held",
         Event::DepositReleased { .. } => "deposits released",
+        Event::BequestFailed { .. } => "bequests that failed",
+        Event::Inherited { liars, .. } if !liars.is_empty() => "keys inherited in spite of liars",
+        Event::Inherited { .. } => "keys inherited",
         Event::Retired { .. } => "handovers completed",
         Event::VolumeOpened { by_size: true, .. } => "volumes ended by size",
         Event::VolumeOpened { .. } => "amendments carried",

@@ -245,16 +245,10 @@ impl World {
 
     fn dismiss_operators(&mut self, state: &State) {
         let to_come = &self.scenario.committees[state.epochs().count()..];
-        // `may-leave` also waits for these. Where no reorganisation is deep, the run must do without them.
-        let asks = self.scenario.reorganises_behind_leavers || self.scenario.asks_may_leave;
-        let needs = if asks { state.needs_of_retired_keys() } else { Vec::new() };
         let is_needed = |member: Member| {
             let identity = &self.people.operators[member].card.identity;
             state.is_serving(identity)
-                || needs
-                    .iter()
-                    .filter_map(|(epoch, _)| state.epoch(*epoch))
-                    .any(|it| it.committee.member(identity).is_some())
+                || self.scenario.awaits_bequests() && state.to_bequeath(identity).next().is_some()
                 || to_come.iter().any(|lineup| lineup.members.contains(&member))
         };
         let hosts = self.signers.hosts.iter().enumerate();

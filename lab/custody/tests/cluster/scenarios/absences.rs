@@ -20,19 +20,17 @@ impl Scenario {
         self.api.member(name).await?.context("no such member")
     }
 
-    /// Its epoch has retired. The load pays the old address until it hears that the window has closed, so a deposit may
-    /// have come late. Nothing else may keep this member.
+    /// Its epoch has retired. Nothing but a bequest may keep this member.
     pub(super) async fn assert_may_leave(&self, name: &str) -> Result<()> {
         let may_leave = async || {
             let member = self.member(name).await?;
             if member.switch_off == SwitchOff::ForGood {
                 return Ok(Some(()));
             }
-            let late = self.api.reserves().await?.held.count > 0;
-            assert!(late && member.switch_off_reason.contains("A retired key still needs"), "{member:?}");
+            assert!(member.switch_off_reason.contains("has yet to inherit"), "{member:?}");
             Ok(None)
         };
-        eventually("a late deposit to be moved", may_leave).await
+        eventually("its keys to be inherited", may_leave).await
     }
 }
 

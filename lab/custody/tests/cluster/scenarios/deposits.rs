@@ -106,21 +106,21 @@ async fn the_federations_own_outputs_are_never_credited() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn operators_of_a_retired_key_are_told_to_stay_until_a_late_deposit_has_moved() -> Result<()> {
-    let scenario = Scenario::start(&with_spares(4).with("grace_blocks", 2)).await?;
-    scenario.hand_over("s5-s8").await?;
-    scenario.assert_may_leave("s3").await?;
-    scenario.kill(&["s1", "s2"]).await?;
+async fn operators_of_a_retired_key_are_told_to_stay_until_it_is_inherited() -> Result<()> {
+    let scenario = Scenario::start(&with_spares(4).with("grace_blocks", 300)).await?;
+    scenario.recorder.hand_over_without(&scenario.devnet, "s5-s8", &["s1", "s2"]).await?;
     let coin = scenario.deposit(0, Memo::Account(new_account())).await?;
     assert_eq!(scenario.listed(coin).await?.reason, Some(HoldReason::Late));
     let member = scenario.member("s3").await?;
     assert_eq!(member.switch_off, SwitchOff::Briefly);
-    assert!(member.switch_off_reason.contains("A retired key still needs its operators"), "{member:?}");
+    assert!(member.switch_off_reason.contains("has yet to inherit"), "{member:?}");
 
+    scenario.devnet.wipe("s2").await?;
     scenario.devnet.start("s2").await?;
     let may_leave =
         async || Ok((scenario.member("s3").await?.switch_off == SwitchOff::ForGood).then_some(()));
     harness::eventually("its operators to be let go", may_leave).await?;
-    assert!(scenario.listed(coin).await?.releasable);
+    scenario.kill(&["s2", "s3", "s4"]).await?;
+    scenario.listed_as(coin, |deposit| deposit.releasable).await?;
     scenario.finish().await.map(drop)
 }

@@ -42,6 +42,7 @@ impl Years<'_> {
         };
         devnet.list_mirrors()?;
         recorder.await_handover(&carried).await?;
+        recorder.await_bequests().await?;
 
         self.see_off(&quarter.leaving).await?;
         let replicas = quarter.overhaul.iter().flat_map(|overhaul| &overhaul.leaving);

@@ -19,16 +19,19 @@ const FORMS_PER_SECRET: usize = 8;
 /// The indices of the secrets that were found, each with whether it was raw.
 pub type Found = BTreeSet<(usize, bool)>;
 
+/// Knows the secrets to look for.
 pub struct Scanner(AhoCorasick);
 
 impl Scanner {
+    /// Finds are told by their index among these.
     pub fn new(secrets: impl Iterator<Item = Scalar>) -> Self {
         let signs = secrets.flat_map(|secret| [secret, -secret]).map(|scalar| scalar.to_bytes().to_vec());
         let orders = signs.flat_map(|bytes| [bytes.iter().rev().copied().collect(), bytes]);
         let forms = orders.flat_map(|bytes: Vec<u8>| [bytes.to_lower_hex_string().into_bytes(), bytes]);
-        Self(AhoCorasick::new(forms).unwrap())
+        Self(AhoCorasick::new(forms).expect("the patterns are few and short"))
     }
 
+    /// The secrets in these bytes.
     pub fn bytes(&self, bytes: &[u8]) -> Found {
         let hits = self.0.find_overlapping_iter(bytes);
         hits.map(|hit| (hit.pattern().as_usize() / FORMS_PER_SECRET, hit.len() == 32)).collect()
@@ -40,13 +43,13 @@ impl Scanner {
         let (memory, pagemap) = (File::open(folder.join("mem"))?, File::open(folder.join("pagemap"))?);
         let mut found = Found::new();
         for line in fs::read_to_string(folder.join("maps"))?.lines() {
-            let (range, rest) = line.split_once(' ').unwrap();
+            let (range, rest) = line.split_once(' ').expect("a mapping has fields");
             // The kernel's own page of clock data cannot be read this way.
             if !rest.starts_with('r') || rest.contains("[vvar") {
                 continue;
             }
-            let (start, end) = range.split_once('-').unwrap();
-            let [start, end] = [start, end].map(|hex| u64::from_str_radix(hex, 16).unwrap());
+            let (start, end) = range.split_once('-').expect("the first is a range");
+            let [start, end] = [start, end].map(|hex| u64::from_str_radix(hex, 16).expect("it is in hex"));
             let is_anonymous = rest.starts_with("rw-p 00000000 00:00 0 ");
             for part in
                 if is_anonymous { touched(&pagemap, start..end)? } else { iter::once(start..end).collect() }
