@@ -239,6 +239,20 @@ groups:
         annotations:
           summary: "What an old epoch must hand over before it retires is not being mined."
           runbook: docs/runbook.md#stalled-sweep
+      - alert: CustodyDepositsStranded
+        expr: max without (instance) (federation_alarm{code="deposits_stranded"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A deposit to an old address cannot be moved to the active key."
+          runbook: docs/runbook.md#a-late-deposit-cannot-move
+      - alert: CustodyBequestFailed
+        expr: max without (instance) (federation_alarm{code="bequest_failed"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The active committee could not inherit a retired key."
+          runbook: docs/runbook.md#a-key-is-not-inherited
       - alert: CustodyTransactionStuck
         expr: max without (instance) (federation_alarm{code="transaction_stuck"}) == 1
         for: 1m

@@ -330,6 +330,24 @@ tests:
       - { expr: *firing, eval_time: 10m, exp_samples: [] }
       - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyRetirementStalled"}', value: 1 }] }
 
+  - name: CustodyDepositsStranded
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="deposits_stranded",job="custody-x",instance="a"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyDepositsStranded"}', value: 1 }] }
+
+  - name: CustodyBequestFailed
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="bequest_failed",job="custody-x",instance="a"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyBequestFailed"}', value: 1 }] }
+
   - name: CustodyTransactionStuck
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # 51. A deposit to an old address after its operators have left
 
-**Status:** given up
+**Status:** fixed
 
 **Found by:** our own list of known weaknesses.
 
@@ -8,22 +8,12 @@
 
 **Cause.** Anyone can pay an address for ever, and only a threshold of its key's shares can spend from it. Each handover makes a new key, and the new committee has no share of the old one.
 
-**Fix.** None is possible without a new feature. The ledger lets the coin move only with a signature under the old key, since the address has no other way to spend. That signature could come from three places.
+**Fix.** Each retired key is [reshared to the active committee](../58-bequests.md), at every handover, and `may-leave` waits for that. The heirs sign its moves.
 
-- It could be made before the operators leave. But it covers the id of the paying transaction, which does not exist yet.
-- It could be made by those who stay. They have fewer than t shares, and that so few can sign nothing is what the key is for.
-- It could be made by those who have left, which is the remedy.
+**Tests.** `a_deposit_that_came_after_the_operators_left_can_be_released_without_them` was the failing test. `the_third_committee_moves_a_deposit_to_the_first_address` has real signatures, and `lab/chaos heirs` real processes.
 
-No rule of ours can keep a stranger from paying the address either. To credit the deposit without its coin would pay it out of other depositors' money, and to keep the operators for ever would end no handover. What would work is to reshare each old key to every later committee, or to give each address a second way to spend. Both are new protocols.
+**Cost.** One ceremony for each old key at every handover, in the background.
 
-The [runbook's remedy](../../docs/runbook.md#late-deposit) is that enough former operators start their signers again, from the key files that they have kept.
+**What failed.** We first gave this up, since a signature under the old key cannot be made in advance, and both cures were new protocols. The remedy was to call former operators back.
 
-**Tests.** `a_late_deposit_is_released_once_leavers_start_their_signers_from_their_key_files` plays the remedy on real processes. Two of the old key's four signers have stopped when the deposit comes. A leaver who has no data folder, configuration or custodian key left starts again, and the deposit is moved, released and credited. `a_deposit_that_came_after_the_operators_left_can_be_released_once_they_return` shows the same in the state machine.
-
-**Cost.** None.
-
-**What failed.** Nothing was built, for the reasons above.
-
-**Review.** By reading, the argument holds: the address has one way to spend, and its signature cannot be made in advance.
-
-**Still open.** A deposit to an old address after its operators have left is reported, but can be spent only if enough of them bring their key files back. `known_bug_51_a_deposit_that_came_after_the_operators_left_can_be_released_without_them`.
+**Still open.** Nothing that a design can fix. A key whose holders left too soon can only be forfeited, and past committees' shares stay valid: see the [threat model](../../SECURITY.md#what-lies-outside-this-model).

@@ -56,7 +56,7 @@ The costs here are summaries, and most have not been measured.
 | 48 | [Our checkers excuse bugs](48-checkers-that-excuse-bugs.md) | partly fixed, and the rest given up | Nothing. |
 | 49 | [Tests fail now and then, or by their own fault](49-tests-that-fail-by-their-own-fault.md) | partly fixed, and the rest given up | Nothing. |
 | 50 | [A link to the release, and three smaller faults in operating](50-smaller-faults-in-operating.md) | fixed | Without `--ledger`, an audit can pass on a log that it says may be old. |
-| 51 | [A deposit to an old address after its operators have left](51-a-deposit-after-the-operators-left.md) | given up |  |
+| 51 | [A deposit to an old address after its operators have left](51-a-deposit-after-the-operators-left.md) | fixed | One ceremony for each old key at every handover. |
 | 52 | [Coins freeze, or a history is forged, when an assumption fails](52-when-an-assumption-fails.md) | partly fixed, partly in the threat model, and partly open | When more than f clocks rightly leap ahead, the log waits for a hundredth of the leap, or for a restart. |
 | 53 | [A rebuilt replica is never ready once the others have forgotten their pruning](53-a-rebuilt-replica-is-never-ready.md) | fixed | Nothing. |
 | 54 | [Founders waited for a dead replica at an early amendment](54-founders-wait-at-an-early-amendment.md) | fixed | Nothing. |

@@ -17,7 +17,7 @@ CLAUSES = {
     "reserve": "the reserve that was read is what was paid in, plus withdrawal fees, less the ledger fees and hooks planned",
     "backed": "at the end, the reported assets are exactly the federation's unspent coins on the ledger",
     "retired": "an epoch retired only once its window and every spend of its coins had settled, but for those not worth one",
-    "leave": "a member was told that it may leave only while every epoch that it was in had retired",
+    "leave": "a member was told that it may leave only while every epoch that it was in had retired and bequeathed its keys",
     "alive": "a node ran until we ended it",
     "healed": "after the faults, all was decided, settled and retired with no operator's help",
 }
@@ -152,7 +152,11 @@ def check_leaving(facts):
     for read in (row["body"] for row in facts.reads("/v1/members")):
         begun = (epoch for epoch in facts.epochs if epoch["activated_at"] <= read["position"])
         unretired = (epoch for epoch in begun if read["position"] < retired_at.get(epoch["epoch"], NEVER))
-        needed = {name for epoch in unretired for name in epoch["members"]}
+        holders = {epoch["epoch"]: epoch for epoch in facts.epochs if epoch["activated_at"] <= read["position"]}
+        for event in facts.happened("inherited"):
+            if event["position"] <= read["position"]:
+                holders[event["epoch"]] = facts.epochs[event["heirs"]]
+        needed = {name for epoch in [*unretired, *holders.values()] for name in epoch["members"]}
         for member in read["items"]:
             if member["switch_off"] == "for_good":
                 yield "leave", member["name"] not in needed, member
