@@ -311,7 +311,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "The replica at {{ $labels.instance }} waits for {{ $value }} others, which its /readyz names. An override can fork the log."
+          summary: "The replica at {{ $labels.instance }} waits for {{ $value }} signers or replicas, which its /readyz names."
           runbook: docs/runbook.md#the-replicas-wait
       - alert: CustodyReplicaNotVoting
         expr: bulletin_voting == 0

@@ -13,7 +13,9 @@ In the next few views it neither proposes nor votes to finalize, and it votes to
 That leaves the forks below, which no rule of the replicas can prevent. So a block now counts only once [t members have it on disk](../45-members-confirm.md). They give replicas back what those have lost, and confirm no other branch.
 [The bulletin](../../docs/bulletin.md#old-and-empty-disks) states the promise.
 
-**Tests.** `bulletin/tests/bulletin/witnesses.rs`, `lost_votes.rs`, `forks.rs`, `polls.rs` and `follower/tests/follower/resupply.rs`. The four tests of the late vote and of a liar that testifies first fail under the earlier rule.
+[The plain restart](../57-the-plain-restart.md) has since replaced the testimonies, and their costs below, with a poll of the members.
+
+**Tests.** `bulletin/tests/bulletin/restarts.rs`, `lost_votes.rs`, `forks.rs`, `polls.rs` and `follower/tests/follower/resupply.rs`. The four tests of the late vote and of a liar that testifies first fail under the earlier rule.
 
 **Cost.** At a founding, and once fewer than `f + 1` replicas have kept running, the log waits for the last one or for an override. A founding, and a restart that the log needs, take two more views (four across regions), and that replica is no witness until then.
 Beside a dead replica, restarts in quick succession stretch the timeouts, so that across regions each can stop the log for 24 to 41 s. A payout that is not yet signed misses its blocks while the log waits, which broke M13 in one run of the check of promises.

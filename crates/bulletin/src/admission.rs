@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 
+use serde::{Deserialize, Serialize};
+
 /// Judges entries for one replica.
 ///
 /// It protects the log from junk, and promises readers nothing: a lying leader can include any bytes.
@@ -24,6 +26,11 @@ pub trait Admission: Send + Sync {
         false
     }
 
+    /// Whom a replica that starts in this volume must ask how far the log went, or `None` until the application knows. It must not block.
+    fn confirmers(&self, _volume: u64) -> Option<Confirmers> {
+        Some(Confirmers::default())
+    }
+
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;
@@ -42,6 +49,33 @@ pub trait Admission: Send + Sync {
     fn health(&self) -> Vec<u8> {
         Vec::new()
     }
+}
+
+/// The members that confirm blocks. A quorum is the threshold of each committee.
+#[derive(Clone, Debug, Default)]
+pub struct Confirmers {
+    /// The position at which the volume has height 0.
+    pub base: u64,
+    /// The position up to which these committees are known to be the right ones.
+    pub position: u64,
+    /// An application without members has none.
+    pub committees: Vec<Committee>,
+}
+
+impl Confirmers {
+    /// One that serves in two committees comes twice.
+    pub(crate) fn members(&self) -> impl Iterator<Item = &(String, [u8; 32])> {
+        self.committees.iter().flat_map(|committee| &committee.members)
+    }
+}
+
+/// A group of [members](crate::poll::Member).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Committee {
+    /// Each one's name and key.
+    pub members: Vec<(String, [u8; 32])>,
+    /// How many of them must have a block.
+    pub threshold: usize,
 }
 
 /// How an admitted entry is treated.
@@ -92,13 +126,17 @@ impl Refusal {
     }
 }
 
-/// Admits everything as bulk, by the author that its last byte names. For tests.
+/// Admits everything as bulk, by the author that its last byte names, and takes anyone for a member. For tests.
 #[derive(Clone, Copy, Debug)]
 pub struct AdmitAll;
 
 impl Admission for AdmitAll {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
         Ok(Admitted { class: Class::Bulk { rank: 0 }, author: [entry.last().copied().unwrap_or(0); 32] })
+    }
+
+    fn is_from_member(&self, _key: &[u8; 32], _message: &[u8], _signature: &[u8; 64]) -> bool {
+        true
     }
 
     fn urgent(&self) -> bool {

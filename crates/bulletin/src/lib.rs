@@ -30,7 +30,7 @@ mod voter;
 mod wire;
 mod writer;
 
-pub use admission::{Admission, AdmitAll, Admitted, Class, Refusal};
+pub use admission::{Admission, AdmitAll, Admitted, Class, Committee, Confirmers, Refusal};
 pub use block::{Block, Hash, MAX_ENTRY_BYTES, Record};
 pub use chain::{Fork, Verified};
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};

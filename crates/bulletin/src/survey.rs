@@ -9,7 +9,7 @@ use crate::{
     Cluster, ReplicaInfo,
     block::Malformed,
     certificate::Verifier,
-    head::{Head, Signed, Testimony},
+    head::{Head, Signed},
     wire::{self, Connection, Request, Response},
 };
 
@@ -52,29 +52,6 @@ impl Cluster {
             }
             other => Err(other.unexpected()),
         }
-    }
-
-    /// As [`Self::head_of`], for its testimony. Its evidence is not checked.
-    pub(crate) async fn testimony_of(&self, replica: &ReplicaInfo) -> io::Result<Testimony> {
-        let (mut frames, mut write) = wire::connect(&replica.client_address, self.namespace).await?;
-        let challenge = rand::random();
-        write.write_all(&Request::Testimony { challenge }.frame()).await?;
-        match wire::receive(&mut frames).await? {
-            Response::Testimony { testimony, signature }
-                if testimony.is_signed(self, replica, &challenge, &signature) =>
-            {
-                Ok(testimony)
-            }
-            other => Err(other.unexpected()),
-        }
-    }
-
-    /// The names of the replicas that this one says it must hear from before it votes. None if it does not answer.
-    pub async fn awaited_by(&self, replica: &ReplicaInfo) -> Vec<String> {
-        let testimony = tokio::time::timeout(PATIENCE, self.testimony_of(replica)).await;
-        let places = testimony.into_iter().flatten().next().unwrap_or_default().awaited;
-        let named = (0..).zip(&self.replicas).filter(|(place, _)| places.contains(place));
-        named.map(|(_, replica)| replica.name.clone()).collect()
     }
 
     /// Calls one replica.

@@ -25,7 +25,7 @@ mod follower;
 mod genesis;
 mod held;
 mod machine;
-mod member;
+pub mod member;
 mod moved;
 mod open;
 mod poller;

@@ -1,14 +1,15 @@
 //! How a member signs in [polls](bulletin::poll), and when it attends them.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, path::Path, sync::Arc, time::Duration};
 
 use bitcoin::secp256k1::schnorr::Signature;
-use bulletin::poll::Member;
+use bulletin::poll::{Member, MemberState};
 use federation::{Digest, Key};
+use service::Seal;
 use threshold::{Claim, Hints, Secret};
-use tokio::time::sleep;
+use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Federation, Progress};
+use crate::{Federation, Progress, records};
 
 /// A member serves from its ceremony's start, and confirms only from the end of that.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -17,7 +18,8 @@ fn digest(federation: &Digest, message: &[u8]) -> [u8; 32] {
     threshold::tagged_hash("custody/poll/v1", &[&federation.0, message])
 }
 
-pub(crate) fn new(federation: Digest, identity: Arc<Secret>) -> Member {
+/// Answers this federation's polls under this identity.
+pub fn new(federation: Digest, identity: Arc<Secret>) -> Member {
     let key = Key::from(identity.public());
     Member::new(key.0, move |message| identity.sign(&digest(&federation, message)).serialize())
 }
@@ -36,6 +38,27 @@ pub(crate) fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key
     let claims: Vec<_> = candidates.iter().filter_map(claim).collect();
     let verdicts = claims.iter().zip(threshold::verify_each(&claims));
     verdicts.filter_map(|(claim, is_valid)| is_valid.then_some(Key(claim.key))).collect()
+}
+
+/// Has the member say at once whether these records are the ones that it last caught up with. The future seals them when it has again.
+pub(crate) fn check_seal(
+    data_dir: &Path,
+    member: &Member,
+    progress: Progress,
+) -> impl Future<Output = Infallible> + use<> {
+    let seal = Seal { file: data_dir.join("seal"), folder: data_dir.join(records::FOLDER) };
+    if seal.is_intact() {
+        member.set_state(MemberState::Restarted);
+    }
+    async move {
+        while !progress.is_caught_up() {
+            sleep(LOOK_EVERY).await;
+        }
+        if let Ok(Err(error)) = spawn_blocking(move || seal.set()).await {
+            tracing::warn!(%error, "at its next start this signer will take its records for a copy");
+        }
+        pending().await
+    }
 }
 
 /// Keeps links to the newest volume's replicas, for as long as this identity serves.

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use bulletin::poll::{ANSWER_BYTES, Answers, Asker, Heard, Member, ROUND_INTERVAL};
+use bulletin::poll::{ANSWER_BYTES, Answers, Asker, Heard, Member, MemberState, ROUND_INTERVAL};
 use federation::{Key, Position, State, Volume};
 use tokio::{sync::mpsc, time::sleep};
 
@@ -35,8 +35,11 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(1_500);
 const BUSY_TICK: Duration = Duration::from_millis(20);
 /// After a fork, a branch that has not grown for this long while the members went on is dead.
 const DEAD_BRANCH_AFTER: Duration = Duration::from_secs(2);
-/// A starting signer polls the others if the replicas' votes have not come in this time. It may be unable to reach enough replicas.
+/// A starting signer can do without the replicas' votes after this long. It may be unable to reach enough replicas.
 const VOTES_TIMEOUT: Duration = Duration::from_secs(2);
+/// A restored signer counts the answers of starting members as ones to this poll, which is older than any real one. A quorum that
+/// rests on them thus proves nothing without the replicas' votes. No other follower counts them for any poll.
+pub(crate) const STARTING_POLL: Moment = 1;
 const QUEUED_ANSWERS: usize = 64;
 
 /// The most that a relay sends a follower of confirmed blocks each second: answers for a block and for a poll in each round.
@@ -134,7 +137,12 @@ impl Poller {
 
     fn needs_polls(&self, known: &Known) -> bool {
         self.shared.is_confirming
+            || self.is_restored()
             || self.member.is_some() && known.floor.is_none() && age(self.start.0) > VOTES_TIMEOUT
+    }
+
+    fn is_restored(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| member.state() == MemberState::Restored)
     }
 
     /// The moment for which a proof of the present is wanted.
@@ -152,16 +160,19 @@ impl Poller {
         let voted = self.votes.proven(tip);
         let proven = match (self.shared.is_confirming, &self.member) {
             (true, _) => voted.min(known.fresh).max(known.tally.unanimous()),
-            // It answers no poll till then, so the quorum is of others that have caught up.
-            (false, Some(_)) => voted.max(known.fresh),
-            (false, None) => voted,
+            // Without a quorum's anchors in its log, it may be on a branch that has lost confirmed blocks.
+            (false, Some(_)) if known.fresh == 0 && self.is_restored() => 0,
+            (false, Some(_)) if known.fresh > STARTING_POLL && age(self.start.0) > VOTES_TIMEOUT => {
+                voted.max(known.fresh)
+            }
+            (false, _) => voted,
         };
         // A member's anchor may lie before the snapshot that it started from.
         let is_stored = self.member.is_none() || tip > self.start.1;
         if is_stored && proven > self.shared.proven.borrow().0 {
             known.floor.get_or_insert(tip);
             self.shared.proven.send_replace((proven, tip));
-            self.member.iter().for_each(|member| member.has_caught_up());
+            self.member.iter().for_each(|member| member.set_state(MemberState::CaughtUp));
         }
     }
 
@@ -239,6 +250,12 @@ impl Poller {
             return;
         };
         let anchor = Anchor { position: Position(claim.position), hash: claim.hash };
+        let poll = match claim.state {
+            MemberState::CaughtUp => poll,
+            _ if self.is_restored() => poll.min(STARTING_POLL),
+            MemberState::Restarted => 0,
+            MemberState::Restored => return,
+        };
         // Checking signatures is the cost of all this, so those that can change nothing are passed over.
         let candidates: Vec<_> = {
             let known = self.shared.known.lock();

@@ -15,6 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     Error,
+    poller::STARTING_POLL,
     reader::Sight,
     tally::Tally,
     votes::{Moment, age, now},
@@ -226,7 +227,9 @@ impl Progress {
             // Members' answers say nothing to a log that is far behind theirs.
             let is_near = self.0.sight.borrow().has_the_heads(known.tally.state().position());
             known.polling_since.filter(|since| is_near && age(*since) > POLL_LIFETIME)?;
-            let (answered, needed) = known.tally.shortfall(now() - POLL_LIFETIME.as_nanos() as u64)?;
+            let is_starting = !self.0.is_confirming && known.floor.is_none();
+            let poll = if is_starting { STARTING_POLL } else { now() - POLL_LIFETIME.as_nanos() as u64 };
+            let (answered, needed) = known.tally.shortfall(poll)?;
             Some(Doubt::TooFew { answered, needed })
         };
         known

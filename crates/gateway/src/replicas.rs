@@ -36,13 +36,11 @@ struct Heard {
     answered: Option<Instant>,
     /// When it last said that it votes.
     voted: Option<Instant>,
-    /// The replicas that it last said it waits for.
-    awaited: Vec<String>,
 }
 
 impl Default for Heard {
     fn default() -> Self {
-        Self { since: Instant::now(), answered: None, voted: None, awaited: Vec::new() }
+        Self { since: Instant::now(), answered: None, voted: None }
     }
 }
 
@@ -86,12 +84,7 @@ impl ReplicaWatch {
             if live == Some(true) {
                 heard.voted = Some(now);
             }
-            heard.awaited.retain(|_| live == Some(false));
             self.heard.lock().insert(replica.key, heard.clone());
-            if live == Some(false) {
-                heard.awaited = cluster.awaited_by(replica).await;
-                self.heard.lock().insert(replica.key, heard.clone());
-            }
             tokio::time::sleep(ASK_EVERY).await;
         }
     }
@@ -136,12 +129,13 @@ impl ReplicaWatch {
 
     pub fn seen(&self) -> Vec<Seen> {
         let see = |card: &Replica| {
-            let Heard { since, answered, voted, awaited } =
+            let Heard { since, answered, voted } =
                 self.heard.lock().get(&card.key).cloned().unwrap_or_default();
             let reachable = answered.is_some_and(|at| at.elapsed() < ANSWER_HOLDS_FOR);
             let idle = voted.unwrap_or(since).elapsed();
             let voting = reachable && voted == answered;
             let unlinked = self.fresh(&card.key, |health| health.unlinked.clone());
+            let awaited = self.fresh(&card.key, |health| health.awaited.clone()).unwrap_or_default();
             Seen { card: card.clone(), reachable, voting, idle, awaited, unlinked }
         };
         self.federation.volume().replicas.iter().map(see).collect()

@@ -11,7 +11,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bulletin::{Admission, AdmitAll, Admitted, Class, Cluster, Config, Refusal, Replica, ReplicaKey};
+use bulletin::{
+    Admission, AdmitAll, Admitted, Class, Cluster, Committee, Config, Confirmers, Refusal, Replica,
+    ReplicaKey,
+};
 
 #[derive(serde::Deserialize)]
 struct Setup {
@@ -19,12 +22,14 @@ struct Setup {
     cluster: Cluster,
     key: [u8; 32],
     clock_skew_ms: i64,
+    #[serde(default)]
+    committees: Vec<Committee>,
 }
 
 static CLOCK_SKEW_MS: AtomicI64 = AtomicI64::new(0);
 
 /// Takes as long as a signature check, and goes by how an entry starts.
-struct ByPrefix;
+struct ByPrefix(Vec<Committee>);
 
 impl Admission for ByPrefix {
     fn admit(&self, entry: &[u8]) -> Result<Admitted, Refusal> {
@@ -43,6 +48,10 @@ impl Admission for ByPrefix {
         true
     }
 
+    fn confirmers(&self, _volume: u64) -> Option<Confirmers> {
+        Some(Confirmers { base: 0, position: u64::MAX, committees: self.0.clone() })
+    }
+
     fn urgent(&self) -> bool {
         false
     }
@@ -52,7 +61,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     service::logging::init();
     service::exit_on_panic();
     let file = std::env::args_os().nth(1).ok_or("usage: open-replica FILE")?;
-    let Setup { mut config, cluster, key, clock_skew_ms } = serde_json::from_slice(&std::fs::read(file)?)?;
+    let Setup { mut config, cluster, key, clock_skew_ms, committees } =
+        serde_json::from_slice(&std::fs::read(file)?)?;
     CLOCK_SKEW_MS.store(clock_skew_ms, Ordering::Relaxed);
     config.clock = || service::now_ms().saturating_add_signed(CLOCK_SKEW_MS.load(Ordering::Relaxed));
     // Whatever happens to the test that started it, this process does not outlive it.
@@ -60,5 +70,5 @@ fn main() -> Result<(), Box<dyn Error>> {
         let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
         std::process::exit(0);
     });
-    Ok(Replica::run(config, cluster, ReplicaKey::from_bytes(key), Arc::new(ByPrefix))?)
+    Ok(Replica::run(config, cluster, ReplicaKey::from_bytes(key), Arc::new(ByPrefix(committees)))?)
 }

@@ -1,12 +1,6 @@
 //! A member's links to the replicas.
 
-use std::{
-    collections::VecDeque,
-    convert::Infallible,
-    io,
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::{collections::VecDeque, convert::Infallible, io, sync::Mutex, time::Duration};
 
 use futures::future::{join_all, pending};
 use tokio::{
@@ -15,10 +9,11 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use super::{Claim, LINK_TIMEOUT, UNPROMPTED, greeting};
+use super::{Claim, LINK_TIMEOUT, MemberState, UNPROMPTED, greeting};
 use crate::{
     Cluster, Hash, ReplicaInfo,
     head::Signature,
+    lock,
     wire::{self, RECONNECT, Request, Response},
 };
 
@@ -35,24 +30,38 @@ pub struct Member {
     sign: Box<Sign>,
     /// One signature serves all replicas.
     newest: watch::Sender<Option<(Claim, Signature)>>,
-    answers_polls: AtomicBool,
+    state: Mutex<MemberState>,
 }
 
 impl Member {
-    /// One that signs messages in this way, under this key. It says nothing until it has [stored](Self::has_stored) a block.
+    /// One that signs messages in this way, under this key. Until it has [stored](Self::has_stored) a block, it claims position 0.
     pub fn new(key: [u8; 32], sign: impl Fn(&[u8]) -> [u8; 64] + Send + Sync + 'static) -> Self {
-        Self { key, sign: Box::new(sign), newest: watch::Sender::new(None), answers_polls: false.into() }
+        Self { key, sign: Box::new(sign), newest: watch::Sender::new(None), state: Mutex::default() }
     }
 
     /// Says at once that this block is durable.
     pub fn has_stored(&self, position: u64, hash: Hash) {
-        let claim = Claim { question: UNPROMPTED, position, hash };
-        self.newest.send_replace(Some((claim, (self.sign)(&claim.message()))));
+        let state = lock(&self.state);
+        self.announce(Claim { question: UNPROMPTED, position, hash, state: *state });
     }
 
-    /// From now on it also answers polls, which says that it has no later block. An old disk would make that false.
-    pub fn has_caught_up(&self) {
-        self.answers_polls.store(true, Ordering::Release);
+    /// What its answers say.
+    pub fn state(&self) -> MemberState {
+        *lock(&self.state)
+    }
+
+    /// Says at once that it is in this state.
+    pub fn set_state(&self, state: MemberState) {
+        let mut current = lock(&self.state);
+        let newest = *self.newest.borrow();
+        *current = state;
+        if let Some((claim, _)) = newest.filter(|(claim, _)| claim.state != state) {
+            self.announce(Claim { state, ..claim });
+        }
+    }
+
+    fn announce(&self, claim: Claim) {
+        self.newest.send_replace(Some((claim, (self.sign)(&claim.message()))));
     }
 
     /// Keeps a link to each replica.
@@ -120,12 +129,12 @@ impl Member {
 
     fn answer(&self, question: Hash) -> Option<(Claim, Signature)> {
         // This is read first, so that the block is no older than the catching up.
-        let answers_polls = self.answers_polls.load(Ordering::Acquire);
-        let newest = (*self.newest.borrow())?;
-        let claim = Claim { question, ..newest.0 };
+        let state = self.state();
+        let newest = *self.newest.borrow();
+        let claim = Claim { question, state, ..newest.map(|(claim, _)| claim).unwrap_or_default() };
         match question {
-            UNPROMPTED => Some(newest),
-            _ => answers_polls.then(|| (claim, (self.sign)(&claim.message()))),
+            UNPROMPTED => newest,
+            _ => Some((claim, (self.sign)(&claim.message()))),
         }
     }
 }

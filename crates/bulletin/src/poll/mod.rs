@@ -39,19 +39,33 @@ pub(crate) const UNPROMPTED: Hash = [0; 32];
 pub type KeyPrefix = [u8; 4];
 
 /// What a member signs: "this block is my newest on disk, now that I have seen this question".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Claim {
     pub(crate) question: Hash,
     /// The block's place, as the application counts.
     pub position: u64,
     /// The block's hash.
     pub hash: Hash,
+    /// Whether the member may have had later blocks.
+    pub state: MemberState,
+}
+
+/// How sure a member can be that it has forgotten no block, from least to most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemberState {
+    /// It has started from an empty folder or a copy, and has yet to catch up. It may be on any branch, so it confirms nothing.
+    #[default]
+    Restored = 0,
+    /// It has started from what looks like its own folder, and has yet to catch up.
+    Restarted = 1,
+    /// It has caught up since it started.
+    CaughtUp = 2,
 }
 
 impl Claim {
     /// The bytes that are signed.
     pub fn message(&self) -> Vec<u8> {
-        [&[1], &self.question[..], &self.position.to_be_bytes(), &self.hash].concat()
+        [&[1], &self.question[..], &self.position.to_be_bytes(), &self.hash, &[self.state as u8]].concat()
     }
 }
 

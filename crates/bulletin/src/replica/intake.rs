@@ -49,8 +49,7 @@ impl Turns {
     }
 }
 
-/// Whether this certificate proves a block beyond the log's. A finished volume's keys may have leaked, so its blocks are taken
-/// only from the addresses that the application names.
+/// Whether this certificate proves a block beyond the log's.
 pub(super) fn is_wanted(node: &Node, certificate: &Bytes) -> bool {
     let view = |certificate| node.verifier.parse(&certificate).map(|it| it.proposal.round.view());
     let own = node.log.certified().and_then(|record| view(record.certificate?));
@@ -58,7 +57,7 @@ pub(super) fn is_wanted(node: &Node, certificate: &Bytes) -> bool {
         Some(offered.proposal.round.view()) > own
             && node.verifier.certifies(certificate, &offered.proposal.payload.0)
     };
-    node.is_ordering() && node.verifier.parse(certificate).is_some_and(|it| is_newer(&it))
+    node.verifier.parse(certificate).is_some_and(|it| is_newer(&it))
 }
 
 /// Appends the records that follow `last`, until their holder hangs up, lies or has had its turn.
@@ -66,7 +65,7 @@ pub(super) async fn take(node: &Node, frames: &mut Frames, (height, hash): (u64,
     frames.decoder_mut().set_max_frame_length(MAX_RESPONSE_BYTES);
     let mut chain = Chain::new(node.verifier.clone(), height, Some(hash));
     let end = Instant::now() + TURN + node.cluster.time_for_largest_block();
-    while node.is_ordering() && Instant::now() < end {
+    while !node.has_reached_the_end() && Instant::now() < end {
         let certified = async {
             loop {
                 let record = match wire::receive(frames).await? {

@@ -20,8 +20,8 @@ use crate::{
     head::{Challenge, Signature},
     lock,
     poll::{
-        ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, PING_INTERVAL, REQUEST_LIFETIME, ROUND_INTERVAL,
-        UNPROMPTED, question,
+        ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, MemberState, PING_INTERVAL, REQUEST_LIFETIME,
+        ROUND_INTERVAL, UNPROMPTED, question,
     },
     wire::Response,
 };
@@ -87,7 +87,7 @@ impl Open {
     /// Says whether it wanted this answer.
     fn take(&mut self, key: &Key, claim: Claim, signature: Signature) -> bool {
         let is_wanted = match self.wanted {
-            Wanted::From(position) => claim.position >= position,
+            Wanted::From(position) => claim.position >= position && claim.state != MemberState::Restored,
             Wanted::Question(question) => claim.question == question,
         } && self.answered.insert(*key);
         if is_wanted {
@@ -241,7 +241,7 @@ mod tests {
     fn answer(relay: &Relay, member: u8, question: Hash, position: u64) {
         relay.on_answer(
             &[member; 32],
-            Claim { question, position, hash: [position as u8; 32] },
+            Claim { question, position, hash: [position as u8; 32], state: MemberState::CaughtUp },
             [member; 64],
         );
     }

@@ -7,7 +7,7 @@ use std::{fs, io::Write, path::Path, process::Command};
 use bulletin::{Preset, Timing};
 
 use crate::{
-    load::{Load, eventually, override_until_voting, read, started, until, until_voting},
+    load::{Load, eventually, read, started, until, until_all_vote, until_voting},
     testnet::Testnet,
 };
 
@@ -169,12 +169,7 @@ async fn all_are_killed_together_and_only_a_quorum_returns_with_one_disk_lost() 
     net.kill_all();
     fs::remove_dir_all(net.data_dir(2)).unwrap();
     (0..3).for_each(|index| net.start(index));
-    // They cannot tell that only one disk is old, so they wait until their operators say so.
-    for index in 0..3 {
-        until("it to say for whom it waits", || net.log(index).contains("so it waits for b3")).await;
-        assert_eq!(net.log(index).matches("voting").count(), 1);
-    }
-    override_until_voting(&net, &[0, 1, 2], 2).await;
+    until_all_vote(&net, &[0, 1, 2], 2).await;
     load.flows(20).await;
     load.check(&net).await;
 }

@@ -1,5 +1,4 @@
-//! The forks that no rule of the replicas can prevent, and that the members make harmless.
-//! `journal/bugs/01-old-disks-fork-the-log.md` shows why they cannot be prevented.
+//! Forks of replicas that run twice or ask no member, which the members make harmless.
 //!
 //! Each test checks that the fork has really come about, and that no gateway is shown a block of the other branch.
 
@@ -7,10 +6,10 @@ use bulletin::{Block, Cluster, Reader};
 use follower::Doubt;
 
 use crate::{
-    load::{eventually, override_until_voting, until, until_it_awaits_only, until_voting},
-    members::Members,
+    load::{eventually, until, until_all_vote, until_it_awaits, until_voting},
+    members::{EVERYONE, Members},
+    restarts::{append, assert_goes_on_from, found, make_a_keeper, roll_back, wipe, without},
     testnet::{NOWHERE, Testnet, relay::Route},
-    witnesses::{append, found, make_a_keeper, roll_back, wipe, without},
 };
 
 /// Grows `cluster`'s log beyond `before`, which it must not extend. A bare reader of the old history halts on it.
@@ -38,6 +37,7 @@ async fn assert_outlived(before: &[Block], mut net: Testnet, mut members: Member
 
     net.running().into_iter().for_each(|index| net.kill(index));
     (0..4).for_each(|index| wipe(&net, index));
+    net.ignores_the_members = false;
     net.start_all();
     assert!(members.confirm_an_entry(&wiped, &net.cluster).await.starts_with(before));
     members.assert_one_history();
@@ -60,6 +60,7 @@ async fn lose_an_entry(net: &mut Testnet, members: &mut Members) -> Vec<Block> {
 async fn a_confirmed_entry_outlives_the_disks_of_all_replicas_that_had_it() {
     let mut net = Testnet::new(4);
     let mut members = Members::of(&mut net);
+    net.ignores_the_members = true;
     let mut net = found(net).await;
     let before = lose_an_entry(&mut net, &mut members).await;
     members.stop_all();
@@ -79,11 +80,12 @@ async fn members_that_keep_running_give_old_disks_the_entry_back_and_the_log_goe
     members.assert_one_history();
 }
 
-/// Replica 0 lies: it denies its last votes, and calls itself a witness. An old disk and an override make it do just that.
-/// Replica 1 has forgotten, replica 2 was cut off, and replica 3 is now down.
-async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
+/// Replica 0 lies: it denies its last votes, and asks no member. An old disk makes it do just that.
+/// Replica 1 has forgotten, replica 2 was cut off, and replica 3 is now down. Only the members can keep replica 1 from helping to fork.
+async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize), asks_the_members: bool) {
     let (mut net, route) = (Testnet::new(4), Route::new(0));
     let mut members = Members::of(&mut net);
+    net.ignores_the_members = true;
     net.route_peers_of(2, &route);
     net.route_clients_of(2, &route);
     let mut net = found(net).await;
@@ -102,21 +104,36 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize)) {
     route.cut(false);
     roll_back(&net, 0);
     forget(&net, 1);
-    [0, 1].into_iter().for_each(|index| net.start(index));
-    // If it had not heard replica 2, it could contradict a vote that replica 2 holds, and be banned.
-    until_it_awaits_only(&net, 0, "b3").await;
-    override_until_voting(&net, &[0], 2).await;
-    assert_outlived(&before, net, members).await;
+    net.start(0);
+    net.ignores_the_members = !asks_the_members;
+    net.start(1);
+    until_all_vote(&net, &[0], 2).await;
+    if !asks_the_members {
+        return assert_outlived(&before, net, members).await;
+    }
+    until_it_awaits(&net, 1, EVERYONE).await;
+    members.start_all(&net.cluster).await;
+    assert_goes_on_from(&before, &net.cluster, &members).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_gets_no_help_to_fork_from_an_old_disk() {
+    a_liar_denies_an_entry(roll_back, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_liar_gets_no_help_to_fork_from_an_empty_disk() {
+    a_liar_denies_an_entry(wipe, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_confirmed_entry_outlives_a_liar_and_an_old_disk_while_its_third_voter_is_down() {
-    a_liar_denies_an_entry(roll_back).await;
+    a_liar_denies_an_entry(roll_back, false).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_confirmed_entry_outlives_a_liar_and_an_empty_disk_while_its_third_voter_is_down() {
-    a_liar_denies_an_entry(wipe).await;
+    a_liar_denies_an_entry(wipe, false).await;
 }
 
 /// Replica 1 sees just the same as in the test above. Here the liar is replica 3, which only keeps silent.
@@ -136,6 +153,7 @@ async fn a_liars_silence_does_not_stop_the_log_when_a_disk_is_replaced() {
 async fn two_replicas_that_run_twice_get_only_one_branch_confirmed() {
     let (mut net, mut twins) = (Testnet::new(4), Testnet::new(4));
     let mut members = Members::of(&mut net);
+    net.ignores_the_members = true;
     twins.set_namespace(net.cluster.namespace);
     let [old_peers, old_clients, new_peers] = [0; 3].map(Route::new);
     new_peers.cut(true);
@@ -172,6 +190,7 @@ async fn two_replicas_that_run_twice_get_only_one_branch_confirmed() {
     for (run, member, side) in
         [(0, 0, &first), (1, 1, &first), (2, 2, &first), (3, 3, &second), (4, 0, &second)]
     {
+        members.forge_a_seal(run);
         members.start(run, member, side).await;
     }
     let (way_out, confirming) = (Route::new(0), members.gateway(&first).await);

@@ -10,13 +10,11 @@ pub const HELLO: u8 = 0x01;
 pub const APPEND: u8 = 0x02;
 pub const ASK_HEAD: u8 = 0x03;
 pub const FOLLOW: u8 = 0x04;
-pub const ASK_TESTIMONY: u8 = 0x09;
 pub const RECORD: u8 = 0x81;
 pub const HEAD: u8 = 0x82;
 pub const FINAL: u8 = 0x83;
 pub const REFUSED: u8 = 0x84;
 pub const ERROR: u8 = 0x85;
-pub const TESTIMONY: u8 = 0x89;
 
 /// Where a record's body starts, counting from its kind.
 pub const BODY_AT: usize = 1 + 8 + 8 + 32 + 4;
@@ -57,24 +55,12 @@ pub fn sign_head(head: &mut [u8], namespace: &[u8; 32], challenge: &[u8], key: &
     head[2..HEADER_AT].copy_from_slice(&SigningKey::from_bytes(key).sign(&message).to_bytes());
 }
 
-/// A testimony that it is a witness, waits for nobody and has this mark, by the replica with this secret key.
-pub fn testimony(mark: &[u8], namespace: &[u8; 32], challenge: &[u8], key: &[u8; 32]) -> Vec<u8> {
-    let message = [b"\x36bulletin/v1/", &namespace[..], b"_TESTIMONY", challenge, &[1, 0], mark].concat();
-    [&[TESTIMONY][..], &SigningKey::from_bytes(key).sign(&message).to_bytes(), &[1, 0], mark].concat()
-}
-
 /// An unsigned head, of a block with this height and timestamp that these four keys certify.
 pub fn certified_head(height: u64, timestamp_ms: u64, namespace: &[u8; 32], keys: [[u8; 32]; 4]) -> Vec<u8> {
     let header = [&height.to_be_bytes()[..], &timestamp_ms.to_be_bytes(), &[0; 64]].concat();
     let hash = Sha256::new().chain_update(b"bulletin/block/v1").chain_update(&header).finalize();
     let proposal = [&[0, 2, 1][..], &hash].concat();
     [&[HEAD, 1][..], &[0; 64], &header, &signed_by_all(&proposal, b"_FINALIZE", namespace, keys)].concat()
-}
-
-/// A mark: the notarization of a block that nobody has, in view 16,383.
-pub fn late_notarization(namespace: &[u8; 32], keys: [[u8; 32]; 4]) -> Vec<u8> {
-    let proposal = [&[0, 0xff, 0x7f, 1][..], &[9; 32]].concat();
-    [&[0][..], &signed_by_all(&proposal, b"_NOTARIZE", namespace, keys)].concat()
 }
 
 fn signed_by_all(proposal: &[u8], vote: &[u8; 9], namespace: &[u8; 32], keys: [[u8; 32]; 4]) -> Vec<u8> {

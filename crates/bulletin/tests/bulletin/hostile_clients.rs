@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     frames::{self, APPEND, ASK_HEAD, ERROR, FOLLOW, HEAD, REFUSED, append, framed, hello},
-    load::{eventually, override_until_voting, read, started},
+    load::{eventually, read, started, until_all_vote},
     testnet::{NOWHERE, Testnet},
 };
 
@@ -204,7 +204,7 @@ async fn a_flood_is_refused_within_bounded_memory_and_control_entries_pass_it() 
         eventually("the entry to be queued", frames::receive(&mut stream)).await.unwrap();
     }
     net.start(2);
-    override_until_voting(&net, &[0, 1, 2], 1).await;
+    until_all_vote(&net, &[0, 1, 2], 1).await;
     let height = eventually("room in the queue", Writer::new(net.only(0)).append("bulk")).await.unwrap();
     let log = read(net.cluster.clone(), height).await;
     let first = log.iter().flat_map(|block| &block.entries).next().unwrap();

@@ -21,9 +21,9 @@ use tokio::{
 
 use crate::{
     frames,
-    load::{Load, eventually, until, until_a_witness, until_voting},
+    load::{Load, eventually, until, until_voting},
+    restarts::append,
     testnet::{Setup, Testnet},
-    witnesses::append,
 };
 
 async fn start(net: &mut Testnet) -> Load {
@@ -92,7 +92,6 @@ async fn a_replica_that_the_log_needs_believes_a_leap_to_the_others_time() {
         net.set_clock(index, 7 * 86_400);
         net.start(index);
         until_voting(&net, index, 2).await;
-        until_a_witness(&net, index).await;
     }
     net.set_clock(0, 7 * 86_400);
     load.flows(10).await;

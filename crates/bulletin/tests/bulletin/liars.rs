@@ -16,7 +16,7 @@ use crate::{
     frames::{
         self, APPEND, ASK_HEAD, BODY_AT, FINAL, FOLLOW, HEAD, HEADER_AT, RECORD, REFUSED, certificate_at,
     },
-    load::{Load, eventually, override_until_voting, read, started, until, until_voting},
+    load::{Load, eventually, read, started, until, until_all_vote, until_voting},
     testnet::{
         NOWHERE, Setup, Testnet,
         relay::{self, Route},
@@ -265,7 +265,7 @@ async fn a_restarted_replica_votes_again_although_a_liar_shows_it_final_blocks_t
     let mut net = Testnet::new(4);
     let (namespace, keys) = (net.cluster.namespace, [0, 1, 2, 3].map(|index| net.setups[index].key));
     (1..4).for_each(|index| net.start(index));
-    override_until_voting(&net, &[1, 2, 3], 1).await;
+    until_all_vote(&net, &[1, 2, 3], 1).await;
     let load = Load::start(&net.cluster).await;
     net.kill(3);
     net.setups[3].cluster.replicas[0].client_address =

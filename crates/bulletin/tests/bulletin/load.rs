@@ -9,17 +9,12 @@ use std::{
 use bulletin::{Block, Cluster, Reader, Writer};
 use bytes::Bytes;
 use tokio::{
-    io::AsyncWriteExt,
-    net::TcpStream,
     task::{JoinHandle, JoinSet},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{
-    frames::{self, ASK_TESTIMONY, TESTIMONY},
-    testnet::Testnet,
-};
+use crate::testnet::Testnet;
 
 const WRITERS: usize = 16;
 const READERS: usize = 3;
@@ -42,40 +37,17 @@ pub async fn until_voting(net: &Testnet, index: usize, starts: usize) {
     until("a replica to vote", || net.log(index).matches("voting").count() >= starts).await;
 }
 
-/// It must be running. Until then its restart is not over, and another would be a second one.
-pub async fn until_a_witness(net: &Testnet, index: usize) {
-    let mut link = TcpStream::connect(&net.cluster.replicas[index].client_address).await.unwrap();
-    link.write_all(&frames::hello(&net.cluster.namespace)).await.unwrap();
-    eventually("a replica to be a witness", async {
-        loop {
-            frames::send(&mut link, &[ASK_TESTIMONY; 17]).await.unwrap();
-            let answer = frames::receive(&mut link).await.unwrap();
-            if answer[0] == TESTIMONY && answer[1 + 64] == 1 {
-                break;
-            }
-            sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await;
+/// Until this starting replica says that it waits for these members.
+pub async fn until_it_awaits(net: &Testnet, index: usize, names: &str) {
+    let says_so = || net.log(index).rsplit("voting").next().unwrap().contains(&format!("waits for {names}"));
+    until("a replica to say for whom it waits", says_so).await;
 }
 
-/// Until this starting replica says that it has heard all the others but this one.
-pub async fn until_it_awaits_only(net: &Testnet, index: usize, name: &str) {
-    eventually(&format!("a replica to wait for {name} alone"), async {
-        while net.cluster.awaited_by(&net.cluster.replicas[index]).await != [name] {
-            sleep(Duration::from_millis(10)).await;
-        }
-    })
-    .await;
-}
-
-/// Has these replicas vote without the others, as their operators would. `starts` counts this start too.
-pub async fn override_until_voting(net: &Testnet, replicas: &[usize], starts: usize) {
-    until("replicas to vote without the others", || {
-        let waiting = replicas.iter().filter(|&&index| net.log(index).matches("voting").count() < starts);
-        waiting.inspect(|&&index| net.override_wait(index)).count() == 0
-    })
-    .await;
+/// `starts` counts this start too.
+pub async fn until_all_vote(net: &Testnet, replicas: &[usize], starts: usize) {
+    for &index in replicas {
+        until_voting(net, index, starts).await;
+    }
 }
 
 /// A testnet under load, once every replica votes. A quorum alone would let the load start earlier.

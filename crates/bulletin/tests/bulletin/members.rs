@@ -4,22 +4,25 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     fs,
+    process::Command,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use bulletin::{Block, Cluster, Hash, poll};
 use federation::{
-    Card, Committee, Key, Params, Position,
+    Card, Committee, Digest, Params, Position,
     genesis::{Charter, Replica},
 };
 use follower::{Federation, Follower, Options, Progress};
 use tempfile::TempDir;
 use threshold::Secret;
-use tokio::time::timeout;
+use tokio::{task::JoinSet, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{load::until, testnet::Testnet, witnesses::append};
+use crate::{load::until, restarts::append, testnet::Testnet};
+
+pub const EVERYONE: &str = "signer s0, signer s1, signer s2, signer s3";
 
 pub struct Members {
     folder: TempDir,
@@ -49,7 +52,7 @@ impl Node {
 }
 
 impl Members {
-    /// Gives the testnet, which must not have started, their federation's namespace.
+    /// Gives the testnet, which must not have started, their federation's namespace and committee.
     pub fn of(net: &mut Testnet) -> Self {
         let secret = || Secret::generate(&mut rand::thread_rng());
         let identities: Vec<_> = (0..4).map(|_| Arc::new(secret())).collect();
@@ -70,6 +73,10 @@ impl Members {
             replicas: net.cluster.replicas.iter().map(replica).collect(),
             committee: Committee::new(identities.iter().enumerate().map(card).collect(), None, None),
         };
+        let cards = charter.committee.members.iter().map(|card| (card.name.clone(), card.identity.0));
+        let committee =
+            bulletin::Committee { members: cards.collect(), threshold: charter.committee.threshold() };
+        net.setups.iter_mut().for_each(|setup| setup.committees = vec![committee.clone()]);
         let members = Self {
             folder: tempfile::tempdir().unwrap(),
             identities,
@@ -123,16 +130,49 @@ impl Members {
 
     /// A member that gives this block as its newest, whatever the log does.
     pub fn stand_at(&self, member: usize, block: &Block, seen: &Cluster) -> AbortOnDropHandle<Infallible> {
-        let (identity, cluster) = (Arc::clone(&self.identities[member]), seen.clone());
-        let liar = poll::Member::new(Key::from(identity.public()).0, move |message| {
-            identity
-                .sign(&threshold::tagged_hash("custody/poll/v1", &[&cluster.namespace, message]))
-                .serialize()
-        });
+        let liar = self.answerer(member, seen);
         liar.has_stored(block.height, block.hash);
-        liar.has_caught_up();
+        liar.set_state(poll::MemberState::CaughtUp);
         let cluster = seen.clone();
         AbortOnDropHandle::new(tokio::spawn(async move { liar.attend(&cluster).await }))
+    }
+
+    /// These members answer polls, and say that they have never had a block.
+    pub fn deny_all(&self, seen: &Cluster) -> JoinSet<Infallible> {
+        let attend = |member| {
+            let (member, cluster) = (self.answerer(member, seen), seen.clone());
+            member.set_state(poll::MemberState::Restarted);
+            async move { member.attend(&cluster).await }
+        };
+        (0..4).map(attend).collect()
+    }
+
+    fn answerer(&self, member: usize, seen: &Cluster) -> poll::Member {
+        follower::member::new(Digest(seen.namespace), Arc::clone(&self.identities[member]))
+    }
+
+    /// From then on, they can tell a restart from a lost disk.
+    pub async fn until_sealed(&self) {
+        let is_sealed = |run| self.folder.path().join(format!("{run}/seal")).exists();
+        until("the members to catch up", || self.running.keys().all(is_sealed)).await;
+    }
+
+    /// A later run will take its empty folder for the one that it last worked from, as after an old image of the whole disk.
+    pub fn forge_a_seal(&self, run: usize) {
+        let [file, folder] = ["seal", "records"].map(|name| self.folder.path().join(format!("{run}/{name}")));
+        fs::create_dir_all(&folder).unwrap();
+        service::Seal { file, folder }.set().unwrap();
+    }
+
+    /// Gives a later run a backup of one that has been stopped.
+    pub fn copy(&self, from: usize, to: usize) {
+        let [from, to] = [from, to].map(|run| self.folder.path().join(run.to_string()));
+        fs::File::open(from.join("records")).unwrap().lock().unwrap();
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    }
+
+    pub fn run(&self, run: usize) -> &Node {
+        &self.running[&run]
     }
 
     pub fn stop(&mut self, run: usize) {

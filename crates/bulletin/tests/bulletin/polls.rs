@@ -16,11 +16,11 @@ use crate::{
     frames::{self, ASK_HEAD, HEAD, RECORD},
     load::{eventually, until},
     members::Members,
+    restarts::{append, wipe, without},
     testnet::{
         Setup, Testnet,
         relay::{self, Route},
     },
-    witnesses::{append, wipe, without},
 };
 
 const ANSWERS: u8 = 0x8e;
@@ -139,7 +139,7 @@ async fn a_member_that_reaches_only_two_replicas_catches_up_by_the_word_of_the_o
 
 /// Here all four are back at an old anchor, where a gateway stands too. Their agreement must not pass for the present.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn members_that_have_not_caught_up_since_their_start_answer_no_poll() {
+async fn members_that_have_not_caught_up_since_their_start_count_for_no_read() {
     let (net, mut members) = started(Testnet::new(4)).await;
     let first = members.gateway(&net.cluster).await;
     let old = members.confirm_an_entry(&first, &net.cluster).await.len() as u64;
@@ -151,6 +151,7 @@ async fn members_that_have_not_caught_up_since_their_start_answer_no_poll() {
         replica.client_address = relay::listen(move |client| stand_at(old, client, setup.clone()));
     }
     for member in 0..4 {
+        members.forge_a_seal(4 + member);
         members.start(4 + member, member, &behind).await;
     }
     let gateway = members.gateway(&behind).await;

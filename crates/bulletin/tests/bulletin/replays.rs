@@ -10,7 +10,7 @@ use bulletin::{Cluster, Reader};
 use tokio::{net::TcpStream, time::timeout};
 
 use crate::{
-    frames::{self, ASK_HEAD, ASK_TESTIMONY, HEAD, HELLO, RECORD, TESTIMONY},
+    frames::{self, ASK_HEAD, HEAD, HELLO, RECORD},
     load::{started, until, until_voting},
     testnet::relay,
 };
@@ -60,8 +60,7 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
             let mode = tap.lock().unwrap().mode;
             heads_asked += usize::from(request[0] == ASK_HEAD);
             match (mode, request[0]) {
-                // Else the replica would wait for witnesses, whatever it made of the heads.
-                (_, HELLO | ASK_TESTIMONY) => frames::send(&mut to_replica, &request).await?,
+                (_, HELLO) => frames::send(&mut to_replica, &request).await?,
                 (Mode::Cut, _) => return Ok(()),
                 (Mode::Open | Mode::Withholds { .. }, _) | (_, ASK_HEAD) => {
                     frames::send(&mut to_replica, &request).await?
@@ -89,7 +88,6 @@ async fn serve(tap: Shared, index: usize, client: TcpStream, replica: String) ->
             let told = {
                 let Tap { mode, heads, .. } = &mut *tap.lock().unwrap();
                 match (*mode, response[0]) {
-                    (_, TESTIMONY) => Some(response),
                     (Mode::Repeats, HEAD) => heads[index].clone(),
                     (Mode::Repeats | Mode::Cut, _) => None,
                     (_, HEAD) => Some(heads[index].insert(response).clone()),

@@ -13,7 +13,7 @@ use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
     load::{eventually, started, until},
-    witnesses::wipe,
+    restarts::wipe,
 };
 
 const BLOCKS: usize = 200;

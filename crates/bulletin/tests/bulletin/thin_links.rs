@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::{
-    load::{eventually, override_until_voting, until, until_voting},
+    load::{eventually, until, until_all_vote, until_voting},
     testnet::{Testnet, relay::Route},
 };
 
@@ -53,7 +53,7 @@ async fn a_replica_that_has_lost_an_entry_is_sent_it_again() {
     until("the entry to be sent", || route.carried_bytes() > ENTRY_BYTES).await;
     net.kill(0);
     [0, 2].into_iter().for_each(|index| net.start(index));
-    override_until_voting(&net, &[0, 1, 2], 1).await;
+    until_all_vote(&net, &[0, 1, 2], 1).await;
     eventually("the entry", append).await.unwrap().unwrap();
 }
 

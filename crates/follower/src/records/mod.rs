@@ -23,7 +23,7 @@ pub use self::batch::Batch;
 pub(crate) use self::duties::{drop_archived, keep_whole, resupply};
 use crate::{Error, anchor::Anchor};
 
-const FOLDER: &str = "records";
+pub(crate) const FOLDER: &str = "records";
 /// A segment is read whole, at a start too, so it is closed at about this size.
 const SEGMENT_BYTES: usize = 16 << 20;
 

@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
 
-use bulletin::{Admission, Admitted, Class, Cluster, Refusal, ReplicaInfo};
+use bulletin::{Admission, Admitted, Class, Cluster, Committee, Confirmers, Refusal, ReplicaInfo};
 use federation::{Body, Entry, Key, Position, Request, Rules, State, Statement, Term};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -28,6 +28,9 @@ pub struct Health {
     /// Whether it cannot keep its disk within its limit.
     #[serde(default)]
     pub is_disk_unbounded: bool,
+    /// The names of the replicas or signers that it must hear from before it votes.
+    #[serde(default)]
+    pub awaited: Vec<String>,
     /// What it has of the finished volumes.
     #[serde(flatten)]
     pub holdings: Holdings,
@@ -71,6 +74,16 @@ impl Admission for Hook {
         })
     }
 
+    fn confirmers(&self, volume: u64) -> Option<Confirmers> {
+        let state = self.state.borrow().clone()?;
+        let base = state.volumes().rfind(|it| it.number == volume)?.base.0;
+        let committees = state.confirmers().map(|committee| Committee {
+            members: committee.members.iter().map(|card| (card.name.clone(), card.identity.0)).collect(),
+            threshold: committee.threshold(),
+        });
+        Some(Confirmers { base, position: state.position().0, committees: committees.collect() })
+    }
+
     fn urgent(&self) -> bool {
         self.state.borrow().as_ref().is_some_and(|state| state.is_urgent())
     }
@@ -96,6 +109,7 @@ impl Admission for Hook {
             clock_ms: Some(service::now_ms()),
             unlinked: self.stock.status.wait().unlinked(),
             is_disk_unbounded: self.stock.alarm.is_raised(),
+            awaited: self.stock.status.wait().awaited(),
             holdings: self.stock.holdings(),
         };
         serde_json::to_vec(&health).expect("it is plain data")

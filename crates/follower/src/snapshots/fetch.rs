@@ -4,11 +4,17 @@
 //! taken from a source. The node reads the *certified log* from a state that it trusts, learns from it who was active
 //! when ([`Succession`]), and asks the sources only for bytes whose hash it already knows.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use bulletin::Block;
 use federation::{Checkpoint, Position, RULES, State, succession::Succession};
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
+use tokio::time::timeout;
 
 use super::{
     Snapshot, Store,
@@ -18,6 +24,7 @@ use crate::{Error, Federation, Reader, anchor::Anchor, genesis::patiently};
 
 /// Sources keep only their newest few.
 const CANDIDATES: usize = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// A snapshot after `trusted`, and no later than `limit`. Without one the node replays, which is slower and just as right.
 /// A node waits for a silent log, and a command does not.
@@ -67,8 +74,10 @@ async fn signed_after(
     let mut reader = Reader::after(federation, &trusted.state, trusted.hash);
     let (started, mut signed) = (Instant::now(), VecDeque::new());
     // Another release reads on where the rules change.
-    while !reader.is_caught_up() && succession.volume().rules == RULES {
-        let Some(block) = wait(reader.next(), is_node).await.transpose()? else { break };
+    while succession.volume().rules == RULES {
+        // The log may stand still until this very node has a state.
+        let next = wait(next_unless_caught_up(&mut reader), is_node).await;
+        let Some(block) = next.flatten().transpose()? else { break };
         federation.advance(&mut succession, &block)?;
         reader.turn_to(succession.volume());
         let newest = succession.signed_checkpoint().filter(&is_wanted);
@@ -79,6 +88,15 @@ async fn signed_after(
     }
     tracing::info!(took = ?started.elapsed(), "read the log, to learn whose checkpoints count");
     Ok(signed)
+}
+
+async fn next_unless_caught_up(reader: &mut Reader) -> Option<Result<Block, Error>> {
+    while !reader.is_caught_up() {
+        if let Ok(block) = timeout(LOOK_EVERY, reader.next()).await {
+            return Some(block);
+        }
+    }
+    None
 }
 
 async fn wait<T>(answer: impl Future<Output = T>, is_node: bool) -> Option<T> {

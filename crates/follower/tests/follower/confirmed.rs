@@ -14,6 +14,7 @@ use crate::{
 };
 
 async fn run_signer(site: &Site, name: &str, member: &Member) -> JoinSet<()> {
+    site.stop_the_stand_ins();
     let identity = Some(Arc::clone(&member.identity));
     let mut follower = site.follow(Options { anchored: true, identity, ..site.node(name) }).await;
     JoinSet::from_iter([async move { while follower.next().await.is_ok() {} }])

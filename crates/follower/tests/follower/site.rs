@@ -1,9 +1,14 @@
 //! A genesis file, one replica, and folders for the followers.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bitcoin::{Amount, Network, ScriptBuf};
-use bulletin::{AdmitAll, Replica};
+use bulletin::{AdmitAll, Replica, poll};
 use federation::{
     Checkpoint, Key, Params, Position, Request, RequestId, State, Statement, Timestamp,
     genesis::{self, BalancesFile, Charter},
@@ -17,7 +22,7 @@ use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};
 use sha2::{Digest, Sha256};
 use tempfile::TempDir;
 use threshold::Secret;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinSet};
 
 use crate::member::Member;
 
@@ -62,6 +67,7 @@ pub struct Site {
     pub key: ReplicaKey,
     ports: service::Ports,
     folder: TempDir,
+    stand_ins: Mutex<JoinSet<()>>,
 }
 
 impl Site {
@@ -95,7 +101,32 @@ impl Site {
         fs::write(folder.path().join("balances"), bytes).unwrap();
         fs::write(folder.path().join("genesis.toml"), charter.to_toml()).unwrap();
         let federation = Federation::load(folder.path().join("genesis.toml")).unwrap();
-        Self { writer: federation.writer(), federation, founder, depositor, key, ports, folder }
+        let (writer, stand_ins) = (federation.writer(), Mutex::default());
+        let site = Self { writer, federation, founder, depositor, key, ports, folder, stand_ins };
+        site.stand_in_for(&site.founder);
+        site
+    }
+
+    /// Answers polls as this member's signer would if it had just started, and never had a block. That lets replicas start, and confirms nothing.
+    fn stand_in_for(&self, member: &Member) {
+        let (federation, identity) = (self.federation.clone(), Arc::clone(&member.identity));
+        let member = follower::member::new(federation.genesis.id, identity);
+        member.set_state(poll::MemberState::Restarted);
+        self.stand_ins.lock().unwrap().spawn(async move {
+            loop {
+                let volumes = federation.volumes();
+                let clusters = Vec::from_iter(volumes.iter().map(|volume| federation.cluster_of(volume)));
+                tokio::select! {
+                    _ = join_all(clusters.iter().map(|cluster| member.attend(cluster))) => {}
+                    _ = federation.volume_after(volumes.last().unwrap()) => {}
+                }
+            }
+        });
+    }
+
+    /// For a test that runs the signers themselves.
+    pub fn stop_the_stand_ins(&self) {
+        self.stand_ins.lock().unwrap().abort_all();
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -289,6 +320,7 @@ impl Site {
     }
 
     pub async fn hand_over(&self, to: &Member) -> Arc<State> {
+        self.stand_in_for(to);
         let state = patiently(self.federation.unconfirmed_state()).await.unwrap();
         let action = Action::Rotate {
             parent: state.active().unwrap().epoch,

@@ -82,7 +82,7 @@ async fn fund_and_votes_need_no_miner_and_bear_dead_nodes() -> Result<()> {
     for node in devnet.nodes().iter().filter(|node| !["g1", "b1", "s5"].contains(&node.name.as_str())) {
         devnet.start(&node.name).await?;
     }
-    // A founding waits for every replica, and says so, until the operators override that.
+    // A founding waits for every replica, and says so.
     let http = reqwest::Client::builder().no_proxy().build()?;
     for replica in ["b2", "b3", "b4"] {
         let url = format!("{}/readyz", devnet.node(replica)?.url());
@@ -92,9 +92,11 @@ async fn fund_and_votes_need_no_miner_and_bear_dead_nodes() -> Result<()> {
         };
         harness::eventually("a replica to say for whom it waits", says_why).await?;
     }
+    devnet.start("b1").await?;
     for replica in ["b2", "b3", "b4"] {
-        fs::write(devnet.data_dir(replica).join("bulletin/vote-without-witnesses"), [])?;
+        devnet.await_ready(replica).await?;
     }
+    devnet.kill("b1").await?;
     run(&mut devnet.custody(&["devnet", "fund", "."]), 0);
     let state = devnet.federation().current_state().await?;
     assert_eq!(state.accounts().balance(&account), Some(Amount::from_sat(70_000)));

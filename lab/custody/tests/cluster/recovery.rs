@@ -63,6 +63,8 @@ async fn wiped_and_damaged_nodes_return_from_snapshots_after_the_founders_have_l
     for file in fs::read_dir(devnet.data_dir("s7").join("records/0"))? {
         fs::write(file?.path(), "rot")?;
     }
+    // A wiped signer is ready only once a quorum has told it how far the log went.
+    devnet.start_together(&["s5", "s6", "s7"].map(String::from))?;
     for name in ["s5", "s6", "s7"] {
         assert!(start(&devnet, name).await? >= signed, "{name} started from too far back");
     }

@@ -66,23 +66,29 @@ async fn a_machine_is_rebuilt_from_its_key_files_and_then_brings_a_new_card() {
 }
 
 #[tokio::test]
-async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_an_operator_overrides() {
+async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_t_signers_run() {
     let mut founders = Founders::found_without_money().await;
     founders.alice().await_json("status", "/replicas/margin", 1).await;
+    for operator in [DAVE, CAROL] {
+        founders.operators[operator].hot.kill("signer").await;
+    }
     for operator in [DAVE, CAROL, BOB] {
         founders.operators[operator].hot.kill("bulletin").await;
     }
     [BOB, CAROL].into_iter().for_each(|operator| founders.operators[operator].hot.start("bulletin"));
     let status = async || Some(founders.alice().run("custody status").await);
     // Its parts are read at different moments, so one of them may show the wait first.
-    let words =
-        ["CRITICAL (replicas_waiting)", "bob waits for dave. carol waits for dave.", "; waits for dave"];
+    let words = [
+        "CRITICAL (replicas_waiting)",
+        "bob waits for signer carol, signer dave. carol waits for signer carol, signer dave.",
+        "; waits for signer carol, signer dave",
+    ];
     let says_why = |it: &String| words.iter().all(|words| it.contains(words));
     eventually("the alarm", async || status().await.filter(says_why)).await;
 
-    // Bob's replica is then a second witness, so Carol's needs no override.
-    founders.operators[BOB].hot.step("override-wait").await;
+    founders.operators[CAROL].hot.start("signer");
     founders.alice().await_json("status", "/replicas/voting", 3).await;
+    let status = async || Some(founders.alice().run("custody status").await);
     eventually("the alarm to clear", async || status().await.filter(|it| !it.contains("waits for"))).await;
 }
 
@@ -555,15 +561,19 @@ async fn await_status_of_the_log(founders: &Founders, words: &[&str]) {
 }
 
 #[tokio::test]
-async fn after_a_power_cut_status_names_the_replica_that_the_others_wait_for() {
+async fn after_a_power_cut_status_names_the_signers_that_the_replicas_wait_for() {
     let mut founders = Founders::found_without_money().await;
     founders.operators[0].hot.kill("gateway").await;
     for operator in &mut founders.operators {
         operator.hot.kill("bulletin").await;
     }
+    for operator in [DAVE, CAROL] {
+        founders.operators[operator].hot.kill("signer").await;
+    }
     [0, BOB, CAROL].into_iter().for_each(|operator| founders.operators[operator].hot.start("bulletin"));
     founders.operators[0].hot.start("gateway");
-    let words = ["CRITICAL (log_stalled)", "CRITICAL (replicas_waiting)", "; waits for dave\n"];
+    let words =
+        ["CRITICAL (log_stalled)", "CRITICAL (replicas_waiting)", "; waits for signer carol, signer dave\n"];
     await_status_of_the_log(&founders, &words).await;
 }
 

@@ -23,6 +23,8 @@ pub(crate) const LEDGER: &str = "ledger";
 
 // In a node's folder.
 pub(crate) const CONFIG: &str = "config.toml";
-pub(crate) const KEY_FILE: &str = "node.key";
-pub(crate) const PASSPHRASE: &str = "passphrase";
+/// The node's keys.
+pub const KEY_FILE: &str = "node.key";
+/// What opens them.
+pub const PASSPHRASE: &str = "passphrase";
 pub(crate) const DATA: &str = "data";

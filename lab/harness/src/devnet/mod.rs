@@ -32,6 +32,7 @@ use anyhow::{Context, Result};
 use bitcoin::{Address, ScriptBuf};
 use federation::{Card, genesis::Replica};
 use follower::{Federation, Recovery};
+pub use layout::{KEY_FILE, PASSPHRASE};
 use ledger::sim::Sim;
 pub use manifest::{Manifest, Node, Role};
 pub use options::{Options, Usage, expand_names, expand_replicas};

@@ -10,7 +10,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
-use bulletin::{Cluster, Config, ReplicaInfo, ReplicaKey};
+use bulletin::{Cluster, Committee, Config, ReplicaInfo, ReplicaKey};
 use rand::{SeedableRng, rngs::StdRng};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde::Serialize;
@@ -30,12 +30,15 @@ pub struct Setup {
     pub cluster: Cluster,
     pub key: [u8; 32],
     pub clock_skew_ms: i64,
+    pub committees: Vec<Committee>,
 }
 
 pub struct Testnet {
     /// The true addresses.
     pub cluster: Cluster,
     pub setups: Vec<Setup>,
+    /// Replicas that start meanwhile ask no member, as if a quorum had lied to them. So they can be made to fork.
+    pub ignores_the_members: bool,
     processes: Vec<Option<Child>>,
     /// What each process gets beside the test's own.
     environment: Vec<(&'static str, PathBuf)>,
@@ -64,6 +67,7 @@ impl Testnet {
         let mut net = Self {
             cluster,
             setups: Vec::new(),
+            ignores_the_members: false,
             processes: Vec::new(),
             environment: Vec::new(),
             folder,
@@ -98,7 +102,13 @@ impl Testnet {
             client_listen: Some(self.ports.address(2 * index + 1)),
             ..Config::new(self.path(&format!("data-{index}")))
         };
-        self.setups.push(Setup { config, cluster: self.cluster.clone(), key, clock_skew_ms: 0 });
+        self.setups.push(Setup {
+            config,
+            cluster: self.cluster.clone(),
+            key,
+            clock_skew_ms: 0,
+            committees: Vec::new(),
+        });
         self.processes.push(None);
     }
 
@@ -126,7 +136,9 @@ impl Testnet {
     pub fn start(&mut self, index: usize) {
         assert!(self.processes[index].is_none());
         let file = self.path(&format!("setup-{index}"));
-        fs::write(&file, serde_json::to_vec(&self.setups[index]).unwrap()).unwrap();
+        let mut setup = self.setups[index].clone();
+        setup.committees.retain(|_| !self.ignores_the_members);
+        fs::write(&file, serde_json::to_vec(&setup).unwrap()).unwrap();
         let log = File::options().create(true).append(true).open(self.path(&format!("log-{index}"))).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_open-replica"));
         command.envs(self.environment.clone()).env("CLOCK_FILE", self.clock_file(index));
@@ -170,11 +182,6 @@ impl Testnet {
 
     fn signal(&self, index: usize, signal: Signal) {
         kill_process(Pid::from_child(self.processes[index].as_ref().unwrap()), signal).unwrap();
-    }
-
-    /// What an operator does to end a replica's wait for the others. It counts only once that replica has begun to wait.
-    pub fn override_wait(&self, index: usize) {
-        let _ = fs::write(self.data_dir(index).join("vote-without-witnesses"), []);
     }
 
     pub fn running(&self) -> Vec<usize> {

@@ -283,6 +283,7 @@ async fn replicas_that_have_forked_below_a_confirmed_block_serve_again_after_a_c
     let (devnet, clients) = under_load(0).await?;
     let backup = Backup::take(&devnet, || devnet.kill_together(&names(&["s4"])))?;
     let twins = backup.run_too()?;
+    twins.deceive(&devnet).await?;
     twins.attract(&devnet, "s4")?;
     devnet.start("s4").await?;
     clients.are_served_by(0).await?;

@@ -85,6 +85,24 @@ async fn no_answer_is_lost_when_all_replicas_are_rolled_back_and_then_all_are_wi
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn after_each_power_cut_payouts_resume_without_one_replica() -> Result<()> {
+    let (devnet, clients) = under_load(0).await?;
+    let running = devnet.processes().into_iter().filter(|(node, _)| node.role != Role::Ledger);
+    let all: Vec<_> = running.map(|(node, _)| node.name.clone()).collect();
+    for (missing, wiped) in [(&["b1"][..], None), (&["b2", "s2"], None), (&["b3"], Some("b4"))] {
+        devnet.kill_together(&all)?;
+        if let Some(name) = wiped {
+            devnet.wipe(name).await?;
+        }
+        let back = all.iter().filter(|name| !missing.contains(&name.as_str()));
+        devnet.start_together(&Vec::from_iter(back.cloned()))?;
+        clients.are_served_by(0).await?;
+        clients.are_served_by(1).await?;
+    }
+    clients.finish(&devnet).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn all_replicas_are_rolled_back_across_a_handover_between_disjoint_committees() -> Result<()> {
     let (devnet, clients) = under_load(4).await?;
     let backup = Backup::take(&devnet, || Ok(()))?;
@@ -122,6 +140,7 @@ async fn all_replicas_are_wiped_in_a_handover_between_disjoint_committees() -> R
 async fn when_all_replicas_run_twice_only_the_branch_with_a_quorum_answers() -> Result<()> {
     let (devnet, clients) = under_load(0).await?;
     let twins = Backup::take(&devnet, || devnet.kill_together(&names(&["s4"])))?.run_too()?;
+    twins.deceive(&devnet).await?;
     twins.attract(&devnet, "s4")?;
     devnet.start("s4").await?;
     // A new gateway, which has seen nothing of either branch.
@@ -158,6 +177,7 @@ async fn a_new_committee_cannot_take_over_on_a_branch_that_the_old_one_lacks() -
         twins.attract(&devnet, node)?;
         devnet.start(node).await?;
     }
+    twins.deceive(&devnet).await?;
     let both = "It takes 3 of 4 signers. Absent: s1, s2, s3, s4. It takes 3 of 4 signers.";
     await_alarm(&devnet, 1, "unconfirmed", both).await?;
     clients.are_served_by(0).await?;

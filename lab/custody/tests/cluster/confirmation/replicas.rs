@@ -8,7 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use harness::{Devnet, Role};
+use harness::{
+    Devnet, Role,
+    devnet::{KEY_FILE, PASSPHRASE},
+    eventually,
+};
+use keys::{KeyFile, SignerKeys};
 use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, task::JoinSet};
 
 /// Copies of the running replicas' folders, as they all were at one moment.
@@ -40,7 +45,7 @@ impl<'a> Backup<'a> {
         self.devnet.start_together(&self.names)
     }
 
-    /// Starts the copies beside the originals, on a network of their own, so that the log forks.
+    /// Starts the copies beside the originals, on a network of their own.
     pub fn run_too(&self) -> Result<Twins> {
         let ports = service::free_ports(3 * self.names.len())?;
         let address =
@@ -78,6 +83,28 @@ pub struct Twins {
 }
 
 impl Twins {
+    /// Tells the copies, in every signer's name, that they lack no block, until they vote. So the log forks.
+    pub async fn deceive(&self, devnet: &Devnet) -> Result<()> {
+        let mut cluster = devnet.federation().cluster();
+        for replica in &mut cluster.replicas {
+            replica.client_address = self.clients[&replica.name].as_str().context("no address")?.into();
+        }
+        let mut liars = JoinSet::new();
+        for name in devnet.names(Role::Signer) {
+            let (folder, cluster) = (devnet.dir().join(name), cluster.clone());
+            let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
+            let liar = follower::member::new(devnet.federation().genesis.id, keys.identity.into());
+            liars.spawn(async move { liar.attend(&cluster).await });
+        }
+        for name in self.clients.keys() {
+            let log = devnet.dir().join(twin(name)).join("log");
+            let votes = async || Ok(fs::read_to_string(&log)?.contains("voting").then_some(()));
+            eventually("a copy to vote", votes).await?;
+        }
+        liars.shutdown().await;
+        Ok(())
+    }
+
     /// From its next start, this node reaches the twins and not the originals.
     pub fn attract(&self, devnet: &Devnet, node: &str) -> Result<()> {
         devnet.configure(node, |config| set_replicas(config, &self.clients))

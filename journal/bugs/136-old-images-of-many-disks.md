@@ -1,0 +1,12 @@
+# 136. Old images of many disks lose confirmed blocks
+
+**Status:** in the threat model
+
+**Found by:** reading the check of promises, while building [the plain restart](../57-the-plain-restart.md).
+
+**How it shows.** 2t − n signers and more than f replicas return with old disks, while every holder of the later blocks is out of reach. If either group came from images of whole disks, its seals are intact, and the log goes on from the older block.
+Rules 2 waited for the last replica here.
+
+**Why it stays.** The nodes have the same disks, and get the same messages, as after a power cut at the moment of the images, from which one replica does not return. The log must go on then.
+
+**Test.** `known_bug_136_…` in `bulletin/tests/bulletin/restarts.rs`. The two tests before it show that copied and emptied folders are survived.
