@@ -22,6 +22,10 @@ The trial's code was not kept, and the three changes were not timed apart.
 A step of 65,536 takes 6 ms. Five million addresses take 0.33 s and 35 MB, so a hundred signers on one host can each have their own table.
 The table is one static for the process: it holds only constants of the curve, and no result depends on its size. So the audit and the simulator's signers need no plumbing for it.
 
+To see what building does to payouts, the first address was opened amid 50 withdrawals a second, with four signers and all other nodes on four cores, in alternating runs.
+The p99 wait in the worst 5 s was 100, 103 and 105 ms with a step of 256. It was 119, 109 and 107 ms with a step of 20 million, for which all four built their tables at once.
+The scan keeps its thread's usual priority, since settlement waits for it.
+
 ## What is watched
 
 Old proofs hold reports, so a report can get no new field. `watched_keys` was a `u64` that never passed a few hundred, and the count of addresses went into its high half. The audit's progress stays readable in the same way.

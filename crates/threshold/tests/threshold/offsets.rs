@@ -14,7 +14,9 @@ const EDGES: [u32; 12] = [0, 1, 2, 255, 256, 257, 511, 512, 131_328, 1 << 27, 1 
 fn reference(key: XOnlyPublicKey, offset: i64) -> XOnlyPublicKey {
     let bytes = [&[0; 24][..], &offset.unsigned_abs().to_be_bytes()].concat();
     let Ok(tweak) = SecretKey::from_slice(&bytes) else { return key };
-    key.add_tweak(SECP256K1, &Scalar::from(if offset < 0 { tweak.negate() } else { tweak })).unwrap().0
+    key.add_tweak(SECP256K1, &Scalar::from(if offset < 0 { tweak.negate() } else { tweak }))
+        .expect("a finite sum")
+        .0
 }
 
 fn signers(seed: u64) -> Signers {

@@ -2,7 +2,8 @@
 
 use bitcoin::{Amount, Block, ScriptBuf, consensus};
 use federation::{
-    AddressNumber, Event, Height, Request, addresses::opening_script,
+    AddressNumber, Event, Height, Request,
+    addresses::opening_script,
     settlement::{Memo, scan},
 };
 
@@ -12,7 +13,11 @@ use crate::{fixtures::STAGES, world::World};
 fn world() -> World {
     let mut world = STAGES.last().unwrap().clone();
     world.mempool.clear();
-    let opening = Request { script: opening_script(&world.account()), max_fee: Some(Amount::ONE_BTC), ..world.request(0) };
+    let opening = Request {
+        script: opening_script(&world.account()),
+        max_fee: Some(Amount::ONE_BTC),
+        ..world.request(0)
+    };
     assert!(matches!(world.ask(&opening), Some(Event::AddressOpened { .. })));
     world.advance(1);
     world.mempool.clear();
@@ -43,8 +48,7 @@ pub fn run(input: &[u8]) {
     let (_, chunks) = scan(&block, Height(1), &world.state.watchlist(world.state.watched()));
     let outputs = || block.txdata.iter().flat_map(|transaction| &transaction.output);
     let addresses = addresses(&world);
-    let ours =
-        outputs().filter(|output| addresses.contains(&output.script_pubkey));
+    let ours = outputs().filter(|output| addresses.contains(&output.script_pubkey));
     let found: usize = chunks.iter().map(|chunk| chunk.outputs.len()).sum();
     assert_eq!(ours.count(), found, "P3: an output was missed");
     if found == 0 || !could_be_mined(&block) {
