@@ -138,6 +138,13 @@ const LIES: &[Lie] = &[
     })),
     (Promise::P4, "overdrawn", |history| history.opening = Default::default()),
     (Promise::P4, "showed", |history| history.readings[0].balance += SAT),
+    (Promise::P4, "is not what the log shows", |history| drop(statement(history).items.pop())),
+    (Promise::P4, "does not sum to its balance", |history| statement(history).items[0].fee += SAT),
+    (Promise::P4, "statements of account", |history| {
+        let mut other = statement(history).clone();
+        other.items[0].reference = None;
+        history.statements.push(other);
+    }),
     (Promise::P4, "never took it", |history| {
         let last = payouts(history).pop().unwrap().txid;
         history.submissions.retain(|it| it.transaction.compute_txid() != last);
@@ -524,4 +531,8 @@ fn silence(history: &mut History, test: fn(&Statement) -> bool) {
     for block in &mut history.log {
         block.entries.retain(|entry| !matches!(entry.body(), Body::Statement(said) if test(said)));
     }
+}
+
+fn statement(history: &mut History) -> &mut gateway::api::Statement {
+    history.statements.iter_mut().find(|it| !it.items.is_empty()).expect("the gateways gave statements")
 }

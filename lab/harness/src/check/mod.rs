@@ -14,6 +14,7 @@ mod keys;
 mod openings;
 mod prices;
 mod secrets;
+mod statements;
 mod withdrawals;
 
 use std::fmt;

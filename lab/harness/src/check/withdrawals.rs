@@ -132,6 +132,7 @@ fn check_balances(history: &History, found: &mut Vec<String>) {
         }
         changes.push((block.position, after.unwrap_or_default()));
     }
+    super::statements::check(history, &changes, found);
     for read in &history.readings {
         let all = changes.get(&read.account).map_or(&[][..], Vec::as_slice);
         let last = all[..all.partition_point(|(at, _)| *at <= read.position)].last();

@@ -279,6 +279,7 @@ impl World {
             exchanges: Vec::new(),
             readings: self.people.depositors.accounts().into_iter().map(read).collect(),
             listings: Vec::new(),
+            statements: Vec::new(),
             submissions: self.chain.submissions.clone(),
             chain: (0..).map_while(|height| self.chain.block_at(Height(height)).cloned()).collect(),
             tips: self.findings.tips.clone(),

@@ -1,0 +1,41 @@
+//! Each statement has just the changes of balance that the log shows, and every gateway gives the same lines.
+
+use std::collections::HashMap;
+
+use federation::{Amount, Key, Position};
+
+use crate::History;
+
+/// `balances` has each account's true balance after each of its changes.
+pub(super) fn check(
+    history: &History,
+    balances: &HashMap<Key, Vec<(Position, Amount)>>,
+    found: &mut Vec<String>,
+) {
+    let mut first_seen = HashMap::new();
+    for statement in &history.statements {
+        let (account, lines) = (statement.account, &statement.items);
+        let truth = balances.get(&account).map_or(&[][..], Vec::as_slice);
+        let (before, since) = truth.split_at(truth.partition_point(|(at, _)| *at <= statement.history_after));
+        let opening = before.last().map(|(_, balance)| *balance).or(history.opening.balance(&account));
+        let shown: Vec<_> = lines.iter().map(|line| (line.position, line.balance)).collect();
+        let is_whole = since.get(shown.len()).is_none_or(|(next, _)| *next > statement.position);
+        if statement.opening_balance != opening.unwrap_or_default() || !since.starts_with(&shown) || !is_whole
+        {
+            found.push(format!("a statement of account {account} is not what the log shows"));
+        }
+
+        let sats = |amount: Amount| amount.to_sat() as i64;
+        let sum: i64 = lines.iter().map(|line| line.amount.to_sat() - sats(line.fee)).sum();
+        let last = shown.last().map_or(statement.opening_balance, |(_, balance)| *balance);
+        if sats(statement.opening_balance) + sum != sats(last) || statement.closing_balance != last {
+            found.push(format!("a statement of account {account} does not sum to its balance"));
+        }
+        if lines
+            .iter()
+            .any(|line| *first_seen.entry((account, line.position, line.index)).or_insert(line) != line)
+        {
+            found.push(format!("the gateways' statements of account {account} differ"));
+        }
+    }
+}
