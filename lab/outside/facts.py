@@ -4,12 +4,13 @@ import tomllib
 from bisect import bisect_right
 from collections import defaultdict
 from functools import cached_property
-from itertools import groupby
+from itertools import groupby, product
 from types import SimpleNamespace
 
 import bitcoin
 import bulletin
 import memos
+import numbered
 
 # The position of what did not happen.
 NEVER = 2**62
@@ -35,7 +36,10 @@ class Facts:
         self.requests = self.rows["request"]
         self.events = self.rows["events"][0]["items"]
         self.epochs, self.ceremonies = (self.last(f"/v1/{name}")["items"] for name in ("epochs", "ceremonies"))
-        self.epoch_of = {bitcoin.taproot_script(bytes.fromhex(epoch["group_key"])): epoch for epoch in self.epochs}
+        self.epoch_of, self.number_of = {}, {}
+        for epoch, number in product(self.epochs, range(numbered.WATCHED + 1)):
+            script = numbered.script_at(epoch["group_key"], number)
+            self.epoch_of[script], self.number_of[script] = epoch, number
 
     def reads(self, prefix, statuses=(200,)):
         return [row for row in self.rows["read"] if row["path"].startswith(prefix) and row["status"] in statuses]
@@ -261,15 +265,17 @@ class Facts:
     @cached_property
     def deposits(self):
         """What each settled deposit's fate must be, from the chain alone."""
-        deposits = []
+        deposits, take_memos = [], {script for script, number in self.number_of.items() if not number}
+        owner_of = {each["sequence"]: each["address"] for each in self.openings}
         for height, transaction in self.mined:
             if height not in self.settled_at or self.is_ours(transaction):
                 continue
-            owners = memos.owners([script for _, script in transaction.outputs], self.epoch_of)
+            owners = memos.owners([script for _, script in transaction.outputs], take_memos)
             for vout, (amount, script) in enumerate(transaction.outputs):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
-                (memo, unowned), last = owners[vout], epoch["last_grace_height"]
+                number, last = self.number_of[script], epoch["last_grace_height"]
+                memo, unowned = (owner_of.get(number), "no_memo") if number else owners[vout]
                 reasons = {
                     "coinbase": transaction.is_coinbase(),
                     "late": last is not None and height > last,
@@ -278,7 +284,7 @@ class Facts:
                 }
                 reason = next((reason for reason, applies in reasons.items() if applies), None)
                 if reason or memo != "reserve":
-                    place = {"txid": transaction.txid, "vout": vout, "epoch": epoch["epoch"], "height": height}
+                    place = {"txid": transaction.txid, "vout": vout, "epoch": epoch["epoch"], "number": number, "height": height}
                     fate = {"status": "held" if reason else "credited", "reason": reason}
                     money = {"amount": amount, "fee": self.deposit_fees.get(f"{transaction.txid}:{vout}", 0)}
                     deposits.append({**place, **fate, **money, "account": None if memo == "reserve" else memo})
@@ -301,6 +307,13 @@ class Facts:
     @cached_property
     def transfers(self):
         return [request for request in self.debits if self.payee_of(request)]
+
+    @cached_property
+    def openings(self):
+        """Every request for an address that got a 200, by its number. Its `address` is the owner."""
+        told = {row["id"]: row["body"] for row in self.rows["opened"] if row["status"] == 200}
+        accepted = (request | told[request["id"]] for request in self.rows["opening"] if request["id"] in told)
+        return sorted(accepted, key=lambda opening: opening["sequence"])
 
     @cached_property
     def releases(self):
@@ -348,7 +361,7 @@ class Facts:
             elif (coin := (deposit["txid"], deposit["vout"])) in self.releases:
                 position, account = self.releases[coin]
                 movements[account].append(((position, 0), credit - self.release_fees[coin]))
-        for request in self.accepted + self.transfers:
+        for request in self.accepted + self.transfers + self.openings:
             place = self.place(request, request["position"]) or (request["position"], 0)
             movements[request["account"]].append((place, -request["amount"] - request["fee"]))
             if payee := self.payee_of(request):
@@ -363,7 +376,7 @@ class Facts:
         for (txid, vout), (amount, _) in self.coins.items():
             if txid not in self.taken and (txid, vout) not in listed:
                 changes[self.settlement_of(txid)] += amount
-        for request in self.accepted + self.transfers:
+        for request in self.accepted + self.transfers + self.openings:
             changes[request["position"]] += request["fee"]
         for deposit in self.deposits:
             changes[self.settled_at[deposit["height"]]] += deposit["fee"]

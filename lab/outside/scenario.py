@@ -19,6 +19,7 @@ from clients import Clients, path_of, uuid7
 from devnet import Attached, Devnet, now_ms, until
 from faults import Faults
 from miner import Miner
+from numbered import Openers
 
 # Short, so that most requests have expired by the time they are sent once more.
 LIFETIME_S = 20
@@ -60,6 +61,8 @@ class Scenario:
         self.clients = self.clients_class(net, options.seed, LIFETIME_S)
         self.miner = Miner(net, self.clients, options.seed, options.depth, options.block_ms)
         self.faults = Faults(net, self.miner, options.seed)
+        self.openers = Openers(net, self.clients, self.miner, options.seed)
+        self.opens_addresses = options.profile not in ("hostile", "lean")
         self.gateways = range(options.gateways)
 
     async def play(self, folder):
@@ -123,6 +126,8 @@ class Scenario:
             load += [tasks.create_task(self.clients.ask_who_may_leave(gateway)) for gateway in self.gateways]
             load += [tasks.create_task(self.clients.ask_for_heads(replica)) for replica in replicas]
             load.append(tasks.create_task(self.clients.withdraw(self.options.rate)))
+            if self.opens_addresses:
+                load.append(tasks.create_task(self.openers.run()))
             whale = tasks.create_task(self.withdraw_in_parts())
             await self.ordeal(tasks)
             await whale
@@ -248,6 +253,8 @@ class Scenario:
             await until("a gateway to catch up", is_level)
         await asyncio.gather(*map(self.question, self.gateways))
         await self.list_withdrawals()
+        if self.opens_addresses:
+            await asyncio.gather(*map(self.openers.question, self.gateways))
         await net.must("log", "export", "--genesis", net.genesis, "--out", folder / "log.bin")
         net.record("log", hex=(folder / "log.bin").read_bytes().hex())
         await net.custody("audit", "--genesis", net.genesis)

@@ -7,6 +7,7 @@ from coincurve import PrivateKey
 
 import bitcoin
 import bulletin
+import numbered
 from facts import Facts
 from promises import BY_PROFILE, clauses, parts, withdrawals
 
@@ -264,7 +265,28 @@ def cut_the_archive(facts):
     row["hex"] = row["hex"][: -2 * sum(5 + len(record) for record in part.records[part.last - 1 :])]
 
 
+def last_items(facts, kind):
+    return next(page["items"] for row in reversed(facts.rows[kind]) for page in row["pages"] if page["items"])
+
+
+def mirror_an_address(facts):
+    item = last_items(facts, "addresses")[0]
+    item["address"] = bitcoin.segwit_address(1, numbered.script_at(facts.epochs[-1]["group_key"], -item["number"])[2:])
+
+
+def leave_out_numbered_coins(facts):
+    row = facts.rows["descriptors"][0]
+    row["items"] = [each for each in row["items"] if not each.startswith("rawtr")]
+
+
 TAMPERINGS = {
+    "opened": [lambda facts: bump(facts.openings[0], "fee"), lambda facts: bump(facts.openings[-1], "sequence")],
+    "addresses": [mirror_an_address, lambda facts: last_items(facts, "addresses").pop()],
+    "owned": lambda facts: [each.update(script="6a234c4c02" + "07" * 32) for each in facts.openings],
+    "plain": lambda facts: shown(facts, lambda it: it["number"] and not it["reason"] and not it["released"]).update(account=None),
+    "statement": [lambda facts: last_items(facts, "statement").pop(), lambda facts: bump(last_items(facts, "statement")[0], "balance")],
+    "alike": lambda facts: last_items(facts, "statement")[0].update(reference="another"),
+    "covered": leave_out_numbered_coins,
     "once": lambda facts: resubmit(facts, rival),
     "signed": lambda facts: resubmit(facts, other_signature),
     "planned": lambda facts: resubmit(facts, rival),

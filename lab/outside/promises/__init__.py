@@ -8,18 +8,21 @@ from collections import Counter, defaultdict
 
 from facts import Facts
 
-from . import archive, brake, coins, deposits, fairness, keys, log, loss, operators, outsiders, parts, patience
+from . import archive, books, brake, coins, deposits, fairness, keys, log, loss, operators, outsiders, parts, patience
 from . import prices, proofs, reads, rules, secrets, solvency, sponsors, transactions, transfers, volumes, withdrawals
 
 PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
 PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads, "The rules": rules}
 PROMISES |= {"Sponsors": sponsors}
+BOOKS = {"Addresses and statements": books}
 BY_PROFILE = {
-    "faults": PROMISES | {"Parts": parts},
+    "faults": PROMISES | BOOKS | {"Parts": parts},
     "hostile": PROMISES | {"A hostile ledger": outsiders, "Solvency": solvency, "Alarms and lists": operators},
     "priced": PROMISES
+    | BOOKS
     | {"Prices": prices, "Parts": parts, "Patience": patience, "Solvency": solvency, "Fairness": fairness},
     "amended": PROMISES
+    | BOOKS
     | {"Prices": prices, "Solvency": solvency, "Transfers": transfers, "The brake": brake}
     | {"Amendments and releases": volumes, "Proofs": proofs, "The archive": archive},
     # The others take a settled block to be final.

@@ -54,7 +54,7 @@ def decision(event):
         case "deposit_credited":
             txid, vout = event["deposit"]["outpoint"].split(":")
             return b"\5" + bitcoin_hash(txid) + leb128(int(vout)) + b"\1" + bytes.fromhex(event["deposit"]["account"])
-        case "accepted" | "transferred" | "refused":
+        case "accepted" | "transferred" | "address_opened" | "refused":
             index, request = b"\7" if event["type"] == "refused" else b"\6", event["request"]
             return index + bytes.fromhex(request["account"]) + uuid.UUID(request["id"]).bytes
         case "planned":

@@ -39,7 +39,9 @@ def check_transaction(facts, transaction, position):
 
     term = sum(event["position"] <= position for event in facts.happened("cut")).to_bytes(4, "little")
     is_plain = (transaction.version, transaction.lock_time, outputs[-1]) == (bytes([3, 0, 0, 0]), term, HOOK)
-    is_plain = is_plain and set(transaction.sequences) == {255} and len({facts.coins[coin][1] for coin in inputs}) == 1
+    signers = {facts.epoch_of[facts.coins[coin][1]]["epoch"] for coin in inputs}
+    is_plain = is_plain and set(transaction.sequences) == {255} and len(signers) == 1
+    is_plain = is_plain and not any(facts.number_of.get(script) for _, script in outputs)
     has_change = payments < len(owners) and all(owner in active for owner in owners[payments:])
     yield "form", is_plain and has_change, txid
 
@@ -64,9 +66,9 @@ def unsigned_turns(facts):
     for plan in (plan for plan in facts.plans if plan["payments"] and plan["txid"] in facts.seen):
         txid = plan["txid"]
         spent = [facts.output(coin) for coin in facts.seen[txid].inputs]
-        messages, key = list(facts.seen[txid].sighashes(spent)), spent[0][1][2:]
+        messages, keys = list(facts.seen[txid].sighashes(spent)), [script[2:] for _, script in spent]
         whole = (entry for entry in offers[plan["number"]] if len(entry.signatures) == len(messages))
-        valid = (entry for entry in whole if all(verifies(key, *pair) for pair in zip(messages, entry.signatures)))
+        valid = (entry for entry in whole if all(map(verifies, keys, messages, entry.signatures)))
         end = min([facts.settlement_of(txid), len(facts.log) + 1, *(entry.position for entry in islice(valid, 1))])
         for position in range(facts.planned_at[txid], end):
             unsigned[position].add(facts.turns[txid])
