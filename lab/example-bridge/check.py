@@ -241,6 +241,32 @@ class Story:
         self.bridge.kill("database lost after a change of key", loses_database=True)
         self.order("dave", 80_000)
         self.await_orders()
+        self.deposit_without_memos(new)
+
+    def deposit_without_memos(self, common):
+        """The bridge gets money of its own, and opens an address for each user, one of whom has never had any."""
+        for user in ("bridge", "erin"):
+            self.give_key(user)
+        self.bridge.faults.extend(["killed before sending", "killed before the answer", "down until it expires unsent"])
+        self.write_users()
+        self.deposit("bridge", 1_000_000, common)
+
+        def shown():
+            notes = self.bridge.rows("SELECT value FROM notes WHERE name = 'deposit_address'")
+            users = json.loads(notes[0][0])["users"] if notes else {}
+            return len(users) == len(self.secrets) and users
+
+        addresses = eventually("an address for each user", shown)
+        coins = [{"script": script.address_to_scriptpubkey(it).data.hex(), "amount": 200_000} for it in addresses.values()]
+        txid = self.devnet.ledger("sim_pay", coins, True)["txid"]
+        self.await_entry(f"deposit {txid}")
+        credited = self.bridge.rows(f"SELECT user FROM entries WHERE cause LIKE 'deposit {txid}%' ORDER BY cause")
+        assert credited == [(account,) for account in addresses], credited
+        assert len(self.devnet.get("addresses")["items"]) == len(addresses), "an address was opened twice"
+        fees = "SELECT 1 FROM entries WHERE cause LIKE 'address_opened %'"
+        eventually("the fees in its own statement", lambda: len(self.bridge.rows(fees)) == len(addresses))
+        self.order("erin", 90_000)
+        self.await_orders()
 
     def check(self):
         """The ledger and the federation's balances are the judges, and not the bridge's own account of things."""
