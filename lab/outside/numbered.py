@@ -5,10 +5,9 @@ import itertools
 import random
 from typing import Any
 
-from coincurve import PublicKey
-
 from bitcoin import taproot_script
 from clients import uuid7
+from coincurve import PublicKey
 from devnet import now_ms, until
 
 ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141

@@ -5,10 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from coincurve import PublicKey
-
 import proof
 from bitcoin import segwit_address, tagged, taproot_script
+from coincurve import PublicKey
 from numbered import script_at
 
 from .prices import price, rates

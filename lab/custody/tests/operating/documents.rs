@@ -43,6 +43,7 @@ fn every_block_in_the_documents_is_named_by_a_test() {
         include_str!("sponsors.rs"),
         include_str!("upgrade.rs"),
         include_str!("archives.rs"),
+        include_str!("books.rs"),
         include_str!("cuts.rs"),
     ]
     .concat();

@@ -4,6 +4,7 @@
 
 mod amendments;
 mod archives;
+mod books;
 mod cuts;
 mod documents;
 mod founders;

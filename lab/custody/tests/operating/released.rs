@@ -5,7 +5,7 @@ use std::fs;
 
 use bitcoin::{Amount, Network, OutPoint, TxOut};
 use federation::{Genesis, Key, RULES, proof::Proof, settlement::Memo, sheets::Fate};
-use gateway::api::{EncodedProof, SignedRequest};
+use gateway::api::{EncodedProof, LineKind, SignedRequest, Statement};
 use serde_json::{Value, json};
 
 use crate::archives::wipe;
@@ -255,6 +255,7 @@ impl Past {
             assert_holds(&payer.get(path).await, then, &format!("{path} {when}"));
         }
         assert_eq!(proven_fates(payer, &self.genesis, requests).await, self.fates, "{when}");
+        assert_has_books(payer, requests, when).await;
         for (request, then) in requests.iter().zip(&self.answers) {
             assert_holds(&payer.send(request).await, then, &format!("a repeated request {when}"));
         }
@@ -263,6 +264,22 @@ impl Past {
             &json!(self.events),
             &format!("events {when}"),
         );
+    }
+}
+
+/// Statements and searches reach back through what the old gateway has indexed.
+async fn assert_has_books(payer: &Payer, requests: &[SignedRequest], when: &str) {
+    let path = format!("accounts/{}/statement", payer.account());
+    let is_whole = async || Some(payer.get(&path).await).filter(|it| it["history_after"] == 0);
+    let statement: Statement = serde_json::from_value(eventually("the old lines", is_whole).await).unwrap();
+    let kinds: Vec<_> = statement.items.iter().map(|line| line.kind).collect();
+    assert_eq!(kinds[..3], [LineKind::Deposit, LineKind::Withdrawal, LineKind::TransferOut], "{when}");
+    assert!(statement.adds_up() && statement.opening_balance == Amount::ZERO, "{statement:?} {when}");
+
+    let txid = payer.get(&path_of(&requests[0])).await["txid"].take();
+    for text in [&requests[0].id.to_string(), &requests[0].address, txid.as_str().unwrap()] {
+        let found = payer.get(&format!("search?q={text}")).await;
+        assert_eq!(found["items"][0]["withdrawal"]["id"], json!(requests[0].id), "{text} {when}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use bitcoin::{Address, Network, address::NetworkUnchecked};
 use federation::{Entry, Key, Request, RequestId};
-use gateway::api::{DepositQuery, SignedRequest, WithdrawalQuery};
+use gateway::api::{AddressQuery, Date, DepositQuery, SearchQuery, SignedRequest, StatementQuery, WithdrawalQuery};
 
 use crate::{
     fixtures::{STAGES, tagged},
@@ -26,6 +26,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         id.to_string(),
         format!("account={account}&after={id}&newest_first=true&limit=5"),
         "after=7&status=held".into(),
+        "from=2027-01-31&to=2027-02-01T09:30:00.005Z".into(),
+        "2027-01-31T09:30:00Z".into(),
     ];
     let bodies = requests.map(|request| tagged(0, serde_json::to_vec(&request).unwrap()));
     bodies.chain(texts.map(|text| tagged(1, text))).collect()
@@ -36,9 +38,12 @@ pub fn run(input: &[u8]) {
         [0, body @ ..] => drop(withdraw(body)),
         [1, text @ ..] => {
             let text = String::from_utf8_lossy(text);
-            let _ = (text.parse::<Key>(), text.parse::<RequestId>());
+            let _ = (text.parse::<Key>(), text.parse::<RequestId>(), text.parse::<Date>());
             let _ = serde_urlencoded::from_str::<WithdrawalQuery>(&text);
             let _ = serde_urlencoded::from_str::<DepositQuery>(&text);
+            let _ = serde_urlencoded::from_str::<AddressQuery>(&text);
+            let _ = serde_urlencoded::from_str::<SearchQuery>(&text);
+            let _ = serde_urlencoded::from_str::<StatementQuery>(&text).map(|query| query.check());
         }
         _ => {}
     }
