@@ -14,6 +14,9 @@ use crate::{
 /// Each process draws its own, so that nobody can choose keys that share a bucket. No answer depends on it.
 static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
 
+/// A new table is filled with this many hints for neighbouring buckets at a time. One by one, each would miss the cache.
+const BATCH: usize = 4_096;
+
 /// One more byte of a key's hash, and then its number.
 type Hint = [u8; 5];
 /// A hash table whose buckets are copied on write. It points into the pages, and so holds no key a second time.
@@ -96,7 +99,18 @@ impl Keys {
         let mut sizes = vec![0_u32; 1 << u16::BITS];
         hints().for_each(|(bucket, _)| sizes[usize::from(bucket)] += 1);
         let mut buckets: Vec<_> = sizes.into_iter().map(|size| Vec::with_capacity(size as usize)).collect();
-        hints().for_each(|(bucket, hint)| buckets[usize::from(bucket)].push(hint));
+        let mut file = |batch: &mut Vec<(u16, Hint)>| {
+            batch.drain(..).for_each(|(bucket, hint)| buckets[usize::from(bucket)].push(hint));
+        };
+        let mut batches = vec![Vec::new(); 1 << u8::BITS];
+        hints().for_each(|(bucket, hint)| {
+            let batch = &mut batches[usize::from(bucket >> u8::BITS)];
+            batch.push((bucket, hint));
+            if batch.len() == BATCH {
+                file(batch);
+            }
+        });
+        batches.iter_mut().for_each(file);
         let used = (0..=u16::MAX).zip(buckets).filter(|(_, hints)| !hints.is_empty());
         used.map(|(bucket, hints)| (bucket, Arc::new(hints))).collect()
     }
