@@ -113,6 +113,7 @@ pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(Str
         say(format!("rotation {number}"));
         let carried = devnet.rotate(&devnet.replacement(&recorder.state(), 1)?).await?;
         recorder.await_handover(&carried).await?;
+        recorder.await_bequests().await?;
         (known, report.proof_kb) = prove(devnet, &known, &recorder.state()).await?;
     }
     let founders = Incumbent::founders(&devnet.federation().genesis);
