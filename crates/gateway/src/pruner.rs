@@ -31,7 +31,7 @@ impl Pruner {
     /// Says whether it has pruned.
     async fn prune(&self, is_swept: &mut bool) -> Result<bool, String> {
         let bytes = bytes_in(&self.data_dir);
-        if !self.limit.is_near(bytes + self.sweeper.bytes()) {
+        if !self.limit.is_near(bytes + self.sweeper.room()) {
             return Ok(false);
         }
         let view = self
@@ -50,10 +50,12 @@ impl Pruner {
         let view = self.view_once(|view| view.index.start().position >= start.position).await;
         self.sweeper.sweep(&view.index).map_err(|error| error.to_string())?;
         drop(view);
-        // Until the next view, the last one still shows what is gone.
-        let swept_at = self.gateway.view().state.position();
-        self.view_once(|view| view.state.position() > swept_at + 1).await;
-        self.sweeper.compact().map_err(|error| error.to_string())?;
+        for step in [Sweeper::compact, Sweeper::flush] {
+            // Until the next view, the last one still holds what is gone.
+            let position = self.gateway.view().state.position();
+            self.view_once(|view| view.state.position() > position + 1).await;
+            step(&self.sweeper).map_err(|error| error.to_string())?;
+        }
         tracing::info!(history_after = %start.position, "pruned the index");
         *is_swept = true;
         Ok(true)

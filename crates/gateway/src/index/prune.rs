@@ -197,9 +197,9 @@ const RULES: [(&[Table], Rule); 11] = {
 };
 
 impl Sweeper {
-    /// The size of the index's tables. A compaction needs as much again.
-    pub fn bytes(&self) -> u64 {
-        self.keyspace.disk_space()
+    /// The further room that pruning takes for a while: a second copy of the tables, the deletions, and what is in memory now.
+    pub fn room(&self) -> u64 {
+        self.keyspace.disk_space() / 4 * 5 + 2 * super::MEMTABLE_BYTES
     }
 
     /// Deletes what is dead in this snapshot of the index. It blocks.
@@ -217,10 +217,15 @@ impl Sweeper {
         Ok(())
     }
 
-    /// Gives back the room of what has been swept, as far as no snapshot shows it. It blocks.
+    /// Writes the tables anew, without what has been swept and is in no snapshot. It blocks.
     pub fn compact(&self) -> Result<(), Error> {
-        self.keyspace.rotate_memtable_and_wait()?;
+        self.flush()?;
         Ok(self.keyspace.major_compact()?)
+    }
+
+    /// Only at a flush does the store delete the tables that no snapshot needs. It blocks.
+    pub fn flush(&self) -> Result<(), Error> {
+        Ok(self.keyspace.rotate_memtable_and_wait()?)
     }
 }
 

@@ -487,9 +487,9 @@ fn a_sweep_that_is_cut_short_anywhere_leaves_each_answer_as_it_was_or_gone() {
         assert_eq!(events(&index), before.1);
     }
     index.sweeper().compact().unwrap();
+    assert!(index.keyspace.approximate_len() < 30, "{} records are left", index.keyspace.approximate_len());
     drop(index);
     let index = Index::open(folder.path()).unwrap();
     assert_eq!((index.position(), events(&index)), (position + 1, before.1));
     assert!((0..all).filter(|it| answer(&index, *it).is_some()).eq(0..2 * PER_BLOCK));
-    assert!(index.keyspace.approximate_len() < 30, "{} records are left", index.keyspace.approximate_len());
 }
