@@ -24,7 +24,7 @@ The table is one static for the process: it holds only constants of the curve, a
 
 To see what building does to payouts, the first address was opened amid 50 withdrawals a second, with four signers and all other nodes on four cores, in alternating runs.
 The p99 wait in the worst 5 s was 100, 103 and 105 ms with a step of 256. It was 119, 109 and 107 ms with a step of 20 million, for which all four built their tables at once.
-The scan keeps its thread's usual priority, since settlement waits for it.
+The scan has the low priority at which blocks have always been read, but no longer the thread that also carries the sweeps' links.
 
 ## What is watched
 
