@@ -221,8 +221,7 @@ class Scenario:
             return status["settled_height"] > quiet_since
 
         await until("every payout to settle and every old epoch to retire", is_quiet)
-        # A coinbase that paid an old key keeps its operators until it has matured and moved. Without a member that is
-        # let go, that advice would be unproven.
+        # Operators stay until their keys are inherited. Without a member that is let go, that advice would be unproven.
         give_up_at = self.miner.tip + 150
 
         async def is_one_let_go():

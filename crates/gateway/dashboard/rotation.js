@@ -116,11 +116,11 @@ export function drawEpochs({ status, epochs }) {
   const [start, now] = [shown[0]?.activated_time ?? status.time, status.time];
   const share = (from, to) => percent((to - from) / Math.max(now - start, 1));
   const span = (tone, from, to) => h(`i.${tone}`, { style: { left: share(start, from), width: share(from, to) } });
-  const row = ({ epoch, state, threshold, members, activated_time, retired_time }, index) => {
+  const row = ({ epoch, state, key_state, threshold, members, activated_time, retired_time }, index) => {
     const replaced = shown[index + 1]?.activated_time;
     return h(
       "div.epoch",
-      h("span", h("b", `Epoch ${epoch}`), h("small", `${threshold} of ${members.length}`)),
+      h("span", h("b", `Epoch ${epoch}`), h("small", retired_time ? key_state.replace("_", " ") : `${threshold} of ${members.length}`)),
       h("div.track", span("good", activated_time, replaced ?? now), replaced && span("busy", replaced, retired_time ?? now)),
       pill(EPOCH_TONES[state], state),
     );

@@ -110,6 +110,18 @@ fn ends_by_size_spoil_neither_amendments_nor_cuts() {
 }
 
 #[test]
+fn every_retired_key_is_inherited_before_its_holders_leave_in_spite_of_faults_and_liars() {
+    let outcomes: Vec<_> = (100..132)
+        .into_par_iter()
+        .map(|seed| (seed, run(Scenario::draw(seed).with_heirs(), Trace::Off)))
+        .collect();
+    for (seed, outcome) in &outcomes {
+        assert!(outcome.failures.is_empty(), "seed {seed}: {:#?}", outcome.failures);
+    }
+    assert!(outcomes.iter().all(|(_, it)| it.counts.keys().any(|what| what.starts_with("keys inherited"))));
+}
+
+#[test]
 fn the_first_seeds_keep_to_the_outflow_limit_and_the_pause() {
     (0..12).into_par_iter().map(Scenario::braked).for_each(passes);
 }

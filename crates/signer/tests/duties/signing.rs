@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::hashes::Hash;
-use federation::{KeyId, MemberIndex, PlanNumber, Planned};
+use federation::{CeremonyId, KeyId, MemberIndex, PlanNumber, Planned};
 use signer::{Action, Call, Input, Lane, LinkId, Refusal, Reply, SessionId, Subject};
 use threshold::signing::{self, Session};
 
@@ -16,6 +16,8 @@ struct Cornered {
     world: World,
     signer: signer::Signer,
     payout: Planned,
+    /// Whose shares its caller asks for.
+    shares: CeremonyId,
 }
 
 impl Cornered {
@@ -24,7 +26,7 @@ impl Cornered {
         world.mining = false;
         world.waits_over(ms(200));
         let (signer, payout) = (world.net.nodes[3].signer.take().unwrap(), (*world.planned[0].1).clone());
-        let mut cornered = Self { world, signer, payout };
+        let mut cornered = Self { world, signer, payout, shares: CeremonyId(0) };
         cornered.reconnect();
         cornered
     }
@@ -91,7 +93,7 @@ impl Cornered {
         let call = Call::Sign {
             session: SessionId(0),
             subject,
-            shares: federation::CeremonyId(0),
+            shares: self.shares,
             first_message,
             first_nonce,
             request: session.unwrap().request().clone(),
@@ -146,6 +148,14 @@ fn nothing_is_signed_without_a_mandate() {
     assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::NoNonce)), "a refusal uses up its nonce too");
 }
 
+/// A key changes hands at a block, which a coordinator and a member need not reach together.
+#[test]
+fn a_request_for_other_shares_of_the_key_is_refused_and_not_answered_wrongly() {
+    let mut node = Cornered { shares: CeremonyId(1 << 32), ..Cornered::new() };
+    node.order(1);
+    assert_eq!(node.ask(node.planned(), 0), Some(Err(Refusal::Behind)));
+}
+
 #[test]
 fn a_member_that_leaves_answers_only_once_the_block_is_confirmed() {
     let mut world = World::funded(4, 4, 100);
@@ -155,7 +165,7 @@ fn a_member_that_leaves_answers_only_once_the_block_is_confirmed() {
     world.waits_over(ms(200));
     let payout = world.planned[first..].iter().find(|(_, planned)| planned.is_payout()).unwrap().1.clone();
     let signer = world.net.nodes[3].signer.take().unwrap();
-    let mut node = Cornered { world, signer, payout: (*payout).clone() };
+    let mut node = Cornered { shares: CeremonyId(0), world, signer, payout: (*payout).clone() };
     node.reconnect();
     node.order(1);
     assert_eq!(node.ask(node.planned(), 0), None);
@@ -270,7 +280,7 @@ fn a_retired_member_can_only_answer() {
     world.run_for(ms(100));
     let signer = world.net.nodes[3].signer.take().unwrap();
     let payout = (*world.planned[0].1).clone();
-    let mut node = Cornered { world, signer, payout };
+    let mut node = Cornered { world, signer, payout, shares: CeremonyId(0) };
     for (caller, is_serving) in [(0, false), (4, true)] {
         node.give(Input::Closed(LINK));
         node.give(node.accepted(LINK, caller));
@@ -334,7 +344,7 @@ fn a_cheap_call_on_the_urgent_lane_buys_no_work_on_a_sweep() {
     world.run_until("a sweep", |world| world.planned.iter().any(|(_, planned)| is_sweep(planned)));
     let sweep = (*world.planned.iter().find(|(_, planned)| is_sweep(planned)).unwrap().1).clone();
     let signer = world.net.nodes[3].signer.take().unwrap();
-    let mut node = Cornered { world, signer, payout: sweep };
+    let mut node = Cornered { shares: CeremonyId(0), world, signer, payout: sweep };
     node.give(Input::Log { state: node.world.state.clone(), caught_up: true });
     node.reconnect();
 

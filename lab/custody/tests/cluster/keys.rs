@@ -24,7 +24,6 @@ async fn a_devnet_renews_the_keys_of_signers_that_it_has_rotated_out() -> Result
     run(&mut renew(), 1);
 
     recorder.await_handover(&devnet.rotate(&Rotation::to("s3-s4")?).await?).await?;
-    recorder.await_bequests().await?;
     assert!(
         devnet.rotate(&Rotation::to("s1-s2")?).await.unwrap_err().to_string().contains("s1, s2 are older")
     );

@@ -206,6 +206,7 @@ async fn a_leaving_member_is_told_when(bank: &Bank) -> Result<()> {
 
     bank.devnet.ledger().mining(250).await?;
     bank.recorder.await_handover(&rotation).await?;
+    bank.recorder.await_bequests().await?;
     let status = bank.level(0).await?.status().await?;
     let epochs = gateway.epochs().await?.items;
     assert_eq!((status.rotation, status.deposit_address), (None, Some(epochs[1].address.clone())));
@@ -213,6 +214,7 @@ async fn a_leaving_member_is_told_when(bank: &Bank) -> Result<()> {
         epochs.iter().map(|it| it.state).collect::<Vec<_>>(),
         [EpochState::Retired, EpochState::Active]
     );
+    assert!(epochs.iter().all(|it| it.holders == Some(epochs[1].epoch)));
     assert_eq!(may_stop("s1").await?.switch_off, SwitchOff::ForGood);
     let reserves = gateway.reserves().await?;
     assert_eq!(reserves.assets.to_signed()?, reserves.liabilities.to_signed()? + reserves.reserve);

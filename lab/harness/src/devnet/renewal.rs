@@ -23,13 +23,15 @@ impl Devnet {
             let place = cards.iter().position(|card| card.name == *name);
             let place = place.ok_or_else(|| Usage(format!("the devnet has no signer {name}")))?;
             ensure!(!state.is_serving(&cards[place].identity), "{name} is still needed: rotate it out first");
-            ensure!(
-                state.to_bequeath(&cards[place].identity).next().is_none(),
-                "{name} has yet to bequeath a key"
-            );
             ensure!(self.dir.join(name).join(KEY_FILE).exists(), "the keys of {name} are on another host");
             places.push(place);
         }
+        let have_bequeathed = async || {
+            let state = follow::caught_up(&self.federation).await?.state();
+            let mut keys = places.iter().flat_map(|place| state.to_bequeath(&cards[*place].identity));
+            Ok(keys.all(|epoch| state.failed_bequests(epoch).is_some()).then_some(()))
+        };
+        crate::eventually("their bequests", have_bequeathed).await?;
         let running = self.processes();
         let running: Vec<_> = names
             .iter()
