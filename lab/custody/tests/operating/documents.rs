@@ -45,6 +45,7 @@ fn every_block_in_the_documents_is_named_by_a_test() {
         include_str!("archives.rs"),
         include_str!("books.rs"),
         include_str!("cuts.rs"),
+        include_str!("hardware.rs"),
     ]
     .concat();
     let mut names = BTreeSet::new();
