@@ -60,3 +60,8 @@ CSV's columns are the API's fields. Numbers stay numbers, and text gets an apost
 | the example bridge's check | ended with a change of key | goes on to open addresses under three kills. Pages of statements kill the bridge too | The example uses them |
 | every recorded run, chaos included | read balances | also reads statements, which must be the log's and agree | The new promise |
 | `gateway/bookmark.rs` | | also asks for statements, CSV and a search | The same |
+| `lab/outside`'s `withdrawals.fitting` | an overdraft of 10¹⁵ sat must get `insufficient_balance` | under an outflow limit it must get `over_limit` | See below |
+| its `reads.shape` | no read may get 400 | a quote may, only as `over_limit`, and only for more than a quarter of the limit at its position | See below |
+
+The first run of `amended`, seed 1, **failed** those two clauses. Both still had the answers of rules 2, where protocol.md and api.md have had the new ones since [quotes began to refuse](51-wrong-answers.md). CI does not run that profile.
+It and `priced` also failed `reads.leave`, because we had given a checker that knows bequests a binary from before them.

@@ -33,7 +33,7 @@ enum List {
         #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1_000))]
         limit: u32,
     },
-    /// Transactions that are planned and not settled, oldest first.
+    /// The oldest thousand transactions that are planned and not settled.
     Transactions,
     /// Motions that are collecting approvals.
     Motions,

@@ -1,5 +1,6 @@
 """What the documents promise besides: true reads, books that match the ledger, and failures that cost only time."""
 
+import re
 from collections import defaultdict
 from itertools import groupby, pairwise
 
@@ -28,7 +29,7 @@ STAGES = ["accepted", "broadcast", "settled"]
 def check(facts):
     for row in facts.rows["answer"] + facts.rows["read"]:
         if row["status"]:
-            yield "shape", is_well_formed(row), row
+            yield "shape", is_well_formed(facts, row), row
     yield from check_progress(facts)
     yield from check_onward(facts)
     yield from check_pages(facts)
@@ -47,8 +48,11 @@ def check_recovery(facts):
     yield "healed", not ending["failure"] and not facts.last("/v1/status")["halted"], (ending["failure"] or "")[-800:]
 
 
-def is_well_formed(row):
+def is_well_formed(facts, row):
     allowed = (200, 400, 409, 422, 503) if row["kind"] == "answer" else (200, 404, 503)
+    if quoted := re.match(r"/v1/quote\?amount=(\d+)", row.get("path", "")):
+        limit = facts.params_at(row["body"]["position"] + 1).outflow_limit
+        allowed += (400,) * (row["body"].get("code") == "over_limit" and 0 < limit // 4 < int(quoted[1]))
     if row["status"] == 200:
         return row["type"] == "application/json" and "position" in row["body"]
     is_problem = row["type"] == "application/problem+json" and row["body"]["status"] == row["status"]

@@ -50,6 +50,8 @@ def is_fitting(facts, request, answer):
         return answer["received"] > facts.time_of(request) + facts.params.request_lifetime_s * 1000
     if facts.payee_of(request):  # `transfers.decided` has the exact answer.
         return status in (200, 422) or (status, request["intent"]) == (409, "conflict")
+    if request["intent"] == "overdraft" and facts.params.outflow_limit:  # The limit is tried before the balance.
+        return (status, code) == (422, "over_limit")
     if request["intent"] in REFUSED:
         return (status, code) == (422, REFUSED[request["intent"]])
     is_refusal = status == 422 and code in ("insufficient_balance", "not_available", "insufficient_liquidity")
