@@ -1,4 +1,4 @@
-//! What should still hold when more than f replicas fail, and does not. With one replica, f is 0.
+//! What should still hold when more than f replicas fail. With one replica, f is 0.
 
 use std::{fs, time::Duration};
 
@@ -6,28 +6,37 @@ use federation::{
     Statement,
     governance::{Action, Motion},
 };
-use follower::{Error, snapshots::Snapshot};
+use follower::{Error, Follower, snapshots::Snapshot};
 use tokio::time::timeout;
 
 use crate::{
     member::Member,
     site::{Site, patiently, unconfirmed, until},
+    volumes::Spare,
 };
 
-/// Only the log can carry a vote, so not even all the custodians can end its volume and name other replicas.
+/// The replica is gone, with its disk. The vote is carried by a cut, and the new replica then carries an ordinary one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the custodians' amendment is never carried")]
-async fn known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost() {
+async fn custodians_can_replace_more_than_f_replicas_that_are_lost() {
     let site = Site::new();
     let replica = site.corrupt_replica("lost");
-    let state = site.make_key(&site.founder).await;
+    let founded = site.make_key(&site.founder).await.position();
+    site.record("signer", founded).await;
     drop(replica);
 
+    let spare = Spare::start(&site, "b2");
+    let (file, _) = site.write_cut_with("signer", |cut| cut.replicas = vec![spare.card.clone()]);
+    follower::cut::install(&site.afresh(), &file).unwrap();
+
+    let federation = site.afresh();
+    let mut follower = patiently(Follower::start(&federation, unconfirmed())).await.unwrap();
+    let state = until(&mut follower, |it| it.state.volume().number == 1).await.unwrap().state;
     let (ceremony, expires) = (state.newest_ceremony().id, state.now() + 600_000);
     let motion = Motion { ceremony, expires, action: Action::Amend(state.amendment().into()) };
-    let vote = site.writer.append(Statement::Propose(motion).seal(&state, &site.founder.custodian));
-    let outcome = timeout(Duration::from_secs(3), vote).await;
-    assert!(matches!(outcome, Ok(Ok(_))), "the custodians' amendment is never carried");
+    let vote = Statement::Propose(motion.clone()).seal(&state, &site.founder.custodian);
+    patiently(federation.writer().append(vote)).await.unwrap();
+    let carried = until(&mut follower, |it| it.state.is_carried(&motion.id())).await.unwrap();
+    assert_eq!(carried.state.volume().replicas, [spare.card]);
 }
 
 /// The founder has handed over. A thief then gets the founder's old keys and the replica's, and plays the log again.

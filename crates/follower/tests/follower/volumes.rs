@@ -19,15 +19,15 @@ use tokio::{
 use crate::site::{Site, eventually, patiently, unconfirmed, until};
 
 /// A replica that the genesis file does not list.
-struct Spare {
-    card: Replica,
+pub struct Spare {
+    pub card: Replica,
     key: ReplicaKey,
     ports: service::Ports,
     running: AbortHandle,
 }
 
 impl Spare {
-    fn start(site: &Site, name: &str) -> Self {
+    pub fn start(site: &Site, name: &str) -> Self {
         let (key, ports) = (ReplicaKey::generate(), service::free_ports(3).unwrap());
         let card = Replica {
             name: name.into(),

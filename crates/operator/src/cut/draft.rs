@@ -98,8 +98,8 @@ fn advice(state: &State, epoch: Epoch, stops: &[Stop], astray: &[String]) -> Str
         ),
     };
     format!(
-        "The members are split: {} stopped on another branch. If no branch has enough, {} of them must give theirs up \
-         with `custody cut stop --join`. Beware: {risk}. Read \"A split\" in the runbook first",
+        "The members are split: {} stopped on another branch, so have one of them try. If no branch has enough, {} of them \
+         must give theirs up with `custody cut stop --join`. Beware: {risk}. Read \"A split\" in the runbook first",
         names(&astray),
         committee.threshold() - most
     )

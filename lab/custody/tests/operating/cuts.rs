@@ -157,7 +157,7 @@ async fn a_split_is_named_and_ends_once_a_member_joins_the_other_branch() {
     for index in [CAROL, DAVE] {
         stop_on_another_branch(&founders.operators[index], &founders.operators[gatherer].hot);
     }
-    let split = "split: carol, dave stopped on another branch. If no branch has enough, 1 of them must";
+    let split = "split: carol, dave stopped on another branch, so have one of them try. If no branch has enough, 1 of them must";
     founders.operators[gatherer].hot.assert_fails(step("cut-new"), split).await;
 
     founders.operators[CAROL]
