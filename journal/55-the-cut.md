@@ -52,9 +52,12 @@ The last three are caught where the rule is broken. To turn one into a double pa
 
 `chaos --profile cut` runs the real commands. Its recorder reads certified blocks, which a cut may drop, so it reads the log again after each. The dead replicas get their own copy of the genesis file, or they would have found the cut and returned as spares.
 
+Five of its first nine seeds failed on a busy host, each with a node that had "stopped by itself". All had only been caught as they executed themselves anew ([bug 130](bugs/130-a-node-that-starts-anew-is-taken-for-dead.md)).
+
 ### Fault tests that changed
 
 | Was | Is | Why |
 |---|---|---|
 | `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost` | `custodians_can_replace_more_than_f_replicas_that_are_lost` | The same loss. It demanded that the dead log take a vote, which no design can do. It now cuts, and then demands that the same amendment is carried, and not merely appended. |
 | the simulator's judge of forks | the same | Its count of anchors is now made for each term. Without a cut there is one, so older seeds are judged as before. |
+| chaos's check for crashed nodes | the same | A process without a command line is watched until it has one again or is gone. One that has ended still fails the run. |

@@ -135,6 +135,7 @@ The costs here are summaries, and most have not been measured.
 | 127 | [A sponsor's wallet could stay locked in a sweep's child](127-a-wallet-locked-in-a-sweeps-child.md) | fixed | Taking the coins back costs that child's fee. |
 | 128 | [A sponsor on a stalled ledger node said that it was ready](128-a-sponsor-on-a-stalled-node.md) | fixed | None. |
 | 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | fixed | Without estimates, the rate stays at the highest floor, and each rise restarts the wait of the alert. |
+| 130 | [A devnet took a node that starts anew for dead](130-a-node-that-starts-anew-is-taken-for-dead.md) | fixed | None to the system. |
 | 133 | [A signer never fetched a rotten record again](133-rotten-records.md) | fixed | A signer reads its records in the background, at 8 MB/s. |
 | 136 | [Old images of many disks lose confirmed blocks](136-old-images-of-many-disks.md) | in the threat model | It is the price of going on without the last replica. |
 | 154 | [A stopped replica let go of its folder early](154-a-stopped-replica-let-go-of-its-folder-early.md) | fixed | The engine holds the lock until its threads have ended. |

@@ -26,7 +26,10 @@ async fn custodians_can_replace_more_than_f_replicas_that_are_lost() {
 
     let spare = Spare::start(&site, "b2");
     let (file, _) = site.write_cut_with("signer", |cut| cut.replicas = vec![spare.card.clone()]);
+    // Only a replica that has a process of its own can start anew by itself.
+    spare.stop().await;
     follower::cut::install(&site.afresh(), &file).unwrap();
+    site.run_replica("b2", &spare.key, &spare.ports, None);
 
     let federation = site.afresh();
     let mut follower = patiently(Follower::start(&federation, unconfirmed())).await.unwrap();
@@ -57,7 +60,7 @@ async fn known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history() {
     site.make_key(&site.founder).await;
     let forged = site.hand_over(&thief).await;
 
-    let mut wiped = patiently(follower::Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
+    let mut wiped = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     let read = until(&mut wiped, |update| update.state.position() >= forged.position()).await;
     let is_fooled = read.is_ok_and(|it| it.state.active().unwrap().committee.members[0].name == "thief");
     assert!(!is_fooled, "a wiped node believes the forged history");
@@ -84,6 +87,6 @@ async fn a_node_with_a_later_bookmark_halts_at_the_forged_history() {
     let (checkpoint, bytes) = Snapshot { state: truth.state, hash: truth.hash }.encode();
     fs::create_dir(site.path("bookmarks")).unwrap();
     fs::write(site.path("bookmarks").join(checkpoint.to_string()), bytes).unwrap();
-    let mut wiped = patiently(follower::Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
+    let mut wiped = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     assert!(matches!(until(&mut wiped, |_| true).await, Err(Error::Fork(_))), "it applied a forged block");
 }

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use federation::{
     Digest, Position, Statement, Term,
-    cut::{SignedCut, Stop},
+    cut::{Cut, SignedCut, Stop},
 };
 use follower::{Doubt, Error, Follower, Options, anchor::Anchor, cut};
 
@@ -21,19 +21,24 @@ impl Site {
     }
 
     /// Runs a signer of the founder's until it has passed this position.
-    async fn record(&self, name: &str, position: Position) {
+    pub async fn record(&self, name: &str, position: Position) {
         until(&mut self.follow(self.signer(name)).await, |it| it.state.position() > position).await.unwrap();
         self.await_silence(name);
     }
 
     /// Freezes this signer, and writes the founder's cut at its anchor.
     fn write_cut(&self, name: &str) -> (PathBuf, Anchor) {
+        self.write_cut_with(name, |_| ())
+    }
+
+    pub fn write_cut_with(&self, name: &str, edit: impl FnOnce(&mut Cut)) -> (PathBuf, Anchor) {
         let (federation, folder, Member { identity, custodian, .. }) =
             (self.afresh(), self.path(name), &self.founder);
         let ((term, anchor), key) = (cut::freeze(&federation, &folder).unwrap(), identity.public().into());
         let state = cut::state_at(&federation, &folder, key, anchor).unwrap().state;
         let stops = vec![Stop::sign(state.id(), term, anchor.position, Digest(anchor.hash), identity)];
-        let cut = state.cut(&anchor.hash);
+        let mut cut = state.cut(&anchor.hash);
+        edit(&mut cut);
         let signed = SignedCut { approvals: vec![cut.approve(state.id(), custodian)], cut, stops };
         cut::write(&federation, &folder, key, &signed, &self.path("proposed")).unwrap();
         (self.path("proposed"), anchor)

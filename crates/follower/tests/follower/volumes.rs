@@ -21,8 +21,8 @@ use crate::site::{Site, eventually, patiently, unconfirmed, until};
 /// A replica that the genesis file does not list.
 pub struct Spare {
     pub card: Replica,
-    key: ReplicaKey,
-    ports: service::Ports,
+    pub key: ReplicaKey,
+    pub ports: service::Ports,
     running: AbortHandle,
 }
 
@@ -38,7 +38,7 @@ impl Spare {
         Self { running: site.run_replica(name, &key, &ports, None), card, key, ports }
     }
 
-    async fn stop(&self) {
+    pub async fn stop(&self) {
         stop(&self.running, &self.card).await;
     }
 

@@ -138,6 +138,8 @@ impl Devnet {
     /// Lists one more node, so that it is taken down with the rest. Its folder is left empty.
     pub(crate) fn add_node(&mut self, node: Node) -> Result<()> {
         fs::create_dir_all(self.dir.join(&node.name))?;
+        // The file has the pids.
+        self.manifest = Manifest::load(&self.dir)?;
         self.manifest.nodes.push(node);
         self.manifest.save(&self.dir)
     }

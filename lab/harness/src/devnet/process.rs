@@ -141,9 +141,8 @@ impl Devnet {
         let mut child = command.spawn()?;
         let pid = Pid::from_child(&child);
         // For a moment a new process shows our command line and then none, and `find` would take the node for dead.
-        let (command_line, its_own) =
-            (format!("/proc/{}/cmdline", child.id()), node.command.join("\0") + "\0");
-        while fs::read(&command_line).is_ok_and(|line| !line.ends_with(its_own.as_bytes()))
+        let command_line = format!("/proc/{}/cmdline", child.id());
+        while fs::read(&command_line).is_ok_and(|line| !is_command_of(node, &line))
             && child.try_wait()?.is_none()
         {
             std::thread::sleep(Duration::from_micros(200));
@@ -181,6 +180,37 @@ pub(super) fn is_local(node: &Node) -> bool {
 }
 
 fn find<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
+    let mut found = scan(dir, nodes);
+    let is_missed = |node: &&Node| found.iter().all(|(other, _)| other.name != node.name);
+    let missed: Vec<&Node> = nodes.iter().copied().filter(is_missed).collect();
+    let recorded = (!missed.is_empty()).then(|| Manifest::load(dir).ok()).flatten();
+    found.extend(missed.into_iter().filter_map(|node| {
+        let pid = recorded.as_ref()?.nodes.iter().find(|it| it.name == node.name)?.pid?;
+        Some((node, Pid::from_raw(pid.try_into().ok()?)?))
+            .filter(|(_, pid)| turns_out_to_run(*pid, dir, node))
+    }));
+    found
+}
+
+/// A node executes itself anew at a cut or an upgrade, and meanwhile shows no command line. Only waiting tells that from dying.
+fn turns_out_to_run(pid: Pid, dir: &Path, node: &Node) -> bool {
+    let (process, start) = (Path::new("/proc").join(pid.as_raw_nonzero().to_string()), Instant::now());
+    loop {
+        match (fs::read(process.join("cmdline")), fs::read_link(process.join("cwd"))) {
+            (_, Ok(cwd)) if cwd != dir => return false,
+            (Ok(line), _) if !line.is_empty() && !is_command_of(node, &line) => return false,
+            (Ok(line), Ok(_)) if !line.is_empty() => return true,
+            _ if !is_dying(pid) || start.elapsed() > STOP_GRACE => return false,
+            _ => std::thread::sleep(Duration::from_micros(200)),
+        }
+    }
+}
+
+fn is_command_of(node: &Node, line: &[u8]) -> bool {
+    line.ends_with((node.command.join("\0") + "\0").as_bytes())
+}
+
+fn scan<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
     let wanted = ProcessRefreshKind::nothing().without_tasks();
     let wanted = wanted.with_cmd(UpdateKind::Always).with_cwd(UpdateKind::Always);
     let mut system = System::new().expect("this system lists its processes");
@@ -220,4 +250,28 @@ fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
 fn is_dying(pid: Pid) -> bool {
     let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
     status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_is_found_while_it_executes_itself_anew_and_not_once_it_is_dead() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = folder.path().canonicalize().unwrap();
+        fs::write(dir.join("again"), "exec sh again").unwrap();
+        let mut child = std::process::Command::new("sh").arg("again").current_dir(&dir).spawn().unwrap();
+        let manifest = serde_json::json!({
+            "federation_id": "00".repeat(32), "genesis": "", "ledger": "", "gateways": [],
+            "nodes": [{ "name": "s1", "role": "signer", "host": "", "ports": [], "metrics_port": 0,
+                        "data_dir": "", "command": ["again"], "pid": child.id() }],
+        });
+        fs::write(dir.join(super::super::layout::MANIFEST), manifest.to_string()).unwrap();
+        let node = &Manifest::load(&dir).unwrap().nodes[0];
+        let misses = (0..50).filter(|_| find(&dir, &[node]).is_empty()).count();
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert_eq!((misses, find(&dir, &[node]).len()), (0, 0));
+    }
 }
