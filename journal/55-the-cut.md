@@ -53,6 +53,7 @@ The last three are caught where the rule is broken. To turn one into a double pa
 `chaos --profile cut` runs the real commands. Its recorder reads certified blocks, which a cut may drop, so it reads the log again after each. The dead replicas get their own copy of the genesis file, or they would have found the cut and returned as spares.
 
 Five of its first nine seeds failed on a busy host, each with a node that had "stopped by itself". All had only been caught as they executed themselves anew ([bug 130](bugs/130-a-node-that-starts-anew-is-taken-for-dead.md)).
+With that mended, the same nine passed, with all 26,003 requests accepted. A run's longest wait was 7 to 14 s, on an overloaded host and with no people in the loop.
 
 ### Fault tests that changed
 

@@ -1,13 +1,12 @@
 //! What should still hold when more than f replicas fail. With one replica, f is 0.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use federation::{
     Statement,
     governance::{Action, Motion},
 };
 use follower::{Error, Follower, snapshots::Snapshot};
-use tokio::time::timeout;
 
 use crate::{
     member::Member,
@@ -25,18 +24,19 @@ async fn custodians_can_replace_more_than_f_replicas_that_are_lost() {
     drop(replica);
 
     let spare = Spare::start(&site, "b2");
-    let (file, _) = site.write_cut_with("signer", |cut| cut.replicas = vec![spare.card.clone()]);
+    let (file, last_kept) = site.write_cut_with("signer", |cut| cut.replicas = vec![spare.card.clone()]);
     // Only a replica that has a process of its own can start anew by itself.
     spare.stop().await;
     follower::cut::install(&site.afresh(), &file).unwrap();
     site.run_replica("b2", &spare.key, &spare.ports, None);
 
-    let federation = site.afresh();
-    let mut follower = patiently(Follower::start(&federation, unconfirmed())).await.unwrap();
-    let state = until(&mut follower, |it| it.state.volume().number == 1).await.unwrap().state;
+    let mut follower = site.follow(site.signer("signer")).await;
+    let state = until(&mut follower, |it| it.state.position() > last_kept.position + 1).await.unwrap().state;
     let (ceremony, expires) = (state.newest_ceremony().id, state.now() + 600_000);
     let motion = Motion { ceremony, expires, action: Action::Amend(state.amendment().into()) };
     let vote = Statement::Propose(motion.clone()).seal(&state, &site.founder.custodian);
+    let federation = site.afresh();
+    patiently(federation.unconfirmed_state()).await.unwrap();
     patiently(federation.writer().append(vote)).await.unwrap();
     let carried = until(&mut follower, |it| it.state.is_carried(&motion.id())).await.unwrap();
     assert_eq!(carried.state.volume().replicas, [spare.card]);

@@ -16,7 +16,7 @@ use crate::{
 };
 
 impl Site {
-    fn signer(&self, name: &str) -> Options {
+    pub fn signer(&self, name: &str) -> Options {
         Options { anchored: true, identity: Some(Arc::clone(&self.founder.identity)), ..self.node(name) }
     }
 
