@@ -36,7 +36,9 @@ That wait needs no testimony. Heads carry the certificates, and a peer whose vot
 
 ## What it gains
 
-MEASURED
+`custody bench handover --signers 7 --coins 1000 --depositors 500 --addresses 0 --fault power-cut` kills every node but the ledger in mid-sweep, and starts all but one replica.
+In three runs the longest wait of any request for its payout was **4.33, 4.38 and 4.29 s**, with every answer right and none refused. That was the tests' build, on 4 cores of a very busy host. Before, this wait had no end.
+We have not measured it at full size or across regions. With a signer missing too, the replicas in `restarts.rs` voted about 7 s after their start.
 
 ## What failed
 
