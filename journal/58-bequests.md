@@ -60,7 +60,7 @@ A key under which anything else lies cannot be forfeited, since the vote also dr
 | `operators_stay_for_a_held_deposit…` | they stayed until the move had seasoned | `a_held_deposit_keeps_no_operator_and_heirs_sign_its_move_again_after_a_rewind` | It plays the rewind that they stayed for. |
 | `a_retired_keys_signers_call_one_another…`, `a_retired_keys_move_that_full_mempools…` | former members signed | the same, with bequests' dealings lost | Heirs would sign in their place. |
 | `payouts_keep_their_order_and_pace_across_disjoint_committees` | counted shares after the retirement | counts them after the bequest, through which the same limit on waits holds | Holders need their shares until then. |
-| `operators_of_a_retired_key_are_told_to_stay…` | two left after the retirement, and one returned | two are killed before it, one returns wiped, and all are killed when they may leave | Only leaving too soon strands a deposit now. The window is 300 blocks, so that the kill cannot race the bequest. |
+| `operators_of_a_retired_key_are_told_to_stay…` | two left after the retirement, and one returned | two are killed before it, one returns wiped, and all are killed when they may leave | Only leaving too soon strands a deposit now. The window is 300 blocks, so that the kill cannot race the bequest, and the load starts after it: with the load on, its deposits kept the epoch from retiring. |
 | `operators_are_told_of_a_move_that_lacks_its_signers…` | all were killed after the retirement | all are killed before it, likewise; it goes on to a forfeit | The same. The cause is now in `deposits_stranded`. |
 | `founders_replace_an_operator…` | Dave returned for a late deposit, and a release before that was refused | the heirs move it, with Bob down | Nothing holds the move back now. The state machine's tests keep that refusal. |
 | `a_late_deposit_is_released_once_leavers_start…` | a leaver returned with his key file | `…although_a_leaver_has_destroyed_its_keys` | The runbook now says to destroy it. |

@@ -86,7 +86,7 @@ async fn the_federations_own_outputs_are_never_credited() -> Result<()> {
     let answer = scenario.recorder.withdraw(&scenario.request(&home)).await;
     assert_eq!(answer, Answer::Refused("bad_destination".into()));
 
-    let paid = scenario.withdraw(&wallet.address(), WithdrawalStatus::Broadcast).await?;
+    let paid = scenario.withdraw(&wallet.address(), WithdrawalStatus::Settled).await?;
     let (coin, back) = (OutPoint::new(paid.txid.unwrap(), paid.vout.unwrap()), paid.amount / 2);
     let outputs = [(back, home.script_pubkey()), (Amount::ZERO, Memo::Account(account).script())];
     let mut outputs = Vec::from(outputs.map(|(value, script_pubkey)| TxOut { value, script_pubkey }));
@@ -107,8 +107,10 @@ async fn the_federations_own_outputs_are_never_credited() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn operators_of_a_retired_key_are_told_to_stay_until_it_is_inherited() -> Result<()> {
-    let scenario = Scenario::start(&with_spares(4).with("grace_blocks", 300)).await?;
+    let options = with_spares(4).with("grace_blocks", 300);
+    let mut scenario = Scenario::idle(harness::Devnet::temporary(crate::CUSTODY, &options).await?).await?;
     scenario.recorder.hand_over_without(&scenario.devnet, "s5-s8", &["s1", "s2"]).await?;
+    scenario.open_for_business().await?;
     let coin = scenario.deposit(0, Memo::Account(new_account())).await?;
     assert_eq!(scenario.listed(coin).await?.reason, Some(HoldReason::Late));
     let member = scenario.member("s3").await?;
