@@ -123,15 +123,20 @@ pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(Str
     say(format!("sending {} deposits of dust to signers of {before:.0} MiB", plan.dust));
     past::send_dust(devnet, recorder, plan.dust as usize).await?;
     report.dust_rss_mib = memory_mib(devnet, "process_resident_memory_bytes", 50).await? - before;
-    say("paying withdrawals".into());
-    work(devnet, recorder, plan, &mut report, say).await?;
-    let held = devnet.gateway(0).all_deposits(Some(DepositStatus::Held)).await?;
+    say("waiting for the gateway to index it".into());
+    let (gateway, position) = (devnet.gateway(0), recorder.state().position());
+    let indexed = async || Ok(gateway.status().await.ok().filter(|status| status.position >= position));
+    eventually("the gateway to index the dust", indexed).await?;
+    say("listing it".into());
+    let held = gateway.all_deposits(Some(DepositStatus::Held)).await?;
     let listed: HashSet<_> =
         held.iter().filter(|it| it.amount == past::DUST).map(|it| (it.txid, it.vout)).collect();
     if listed.len() != plan.dust as usize {
         report.failures.push(format!("the gateway lists {} deposits of dust", listed.len()));
     }
 
+    say("paying withdrawals".into());
+    work(devnet, recorder, plan, &mut report, say).await?;
     note_peak(devnet, &mut report).await?;
     block_in_place(|| devnet.down())?;
 
