@@ -44,7 +44,7 @@ impl Federation {
 
     /// The state in this bookmark, unless it is unreadable. It fails if another release must read it, and it blocks.
     pub fn read_bookmark(&self, bookmark: Checkpoint, opening: &State) -> Result<Option<Arc<State>>, Error> {
-        match Store::at(self.beside_genesis(FOLDER)).load(bookmark, None, opening) {
+        match Store::at(self.beside_genesis(FOLDER)).load(bookmark, None, opening, &|_| None) {
             Ok(Err(BadSnapshot::Rules(other))) => Err(other.into()),
             Ok(Ok(snapshot)) => Ok(Some(snapshot.state)),
             _ => Ok(None),
@@ -81,7 +81,7 @@ impl Federation {
         for (checkpoint, store, signer) in
             self.starting_files()?.into_iter().filter(|it| wanted(it.0.position))
         {
-            match store.load(checkpoint, signer, opening).unwrap_or(Err(BadSnapshot::Damaged)) {
+            match store.load(checkpoint, signer, opening, &|_| None).unwrap_or(Err(BadSnapshot::Damaged)) {
                 Ok(snapshot) if self.has_dropped(&snapshot.state) => {}
                 Ok(snapshot) => return Ok(Some(snapshot)),
                 Err(BadSnapshot::Rules(later)) if later.0.0 > RULES.0 => return Err(later.into()),

@@ -36,8 +36,7 @@ pub(super) async fn fetch(
     store: Option<&Store>,
 ) -> Result<Option<Snapshot>, Error> {
     let is_node = store.is_some();
-    let urls = federation.recovery.iter().flat_map(|recovery| &recovery.sources);
-    let mut sources: Vec<_> = urls.map(|url| Source::new(url)).collect();
+    let mut sources = Source::all_of(federation);
     let is_wanted = |offer: &Checkpoint| trusted.state.position() < offer.position && offer.position <= limit;
     // This spares a new federation's nodes the search. A lie here costs only time.
     let offers: FuturesUnordered<_> = sources.iter().map(Source::offers).collect();

@@ -1,7 +1,7 @@
 //! The [pages](federation::page) that a folder's snapshots share, each in a file that has its hash for a name.
 //!
 //! One bad file would spoil every snapshot. So a process believes none that it has not compared with its own memory,
-//! compares a few again at each snapshot, and writes afresh what is missing or differs.
+//! compares a few again at each snapshot, and writes afresh what is missing or differs. At a start, it asks its sources.
 
 use std::{
     collections::BTreeSet,
@@ -19,8 +19,13 @@ use crate::Error;
 
 /// How many pages are compared again at each snapshot.
 const RECHECKED: usize = 64;
+/// Beyond this, as after a fetch or an upgrade, each page is synced. Payouts' own syncs would wait behind a larger backlog.
+const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// Reading and hashing pages is most of a start.
 const READERS: usize = 8;
+
+/// Gives the page with this name, if it can.
+pub(super) type Elsewhere<'a> = &'a (dyn Fn(Digest) -> Option<Page> + Sync);
 
 #[derive(Clone)]
 pub(super) struct Pages {
@@ -43,14 +48,25 @@ impl Pages {
         Ok(if_there(&path, fs::read(&path))?.map(Page::new).filter(|page| page.name() == name))
     }
 
-    /// The pages in this order, unless one is missing or damaged.
-    pub fn read_all(&self, names: &[Digest]) -> Result<Option<Vec<Page>>, Error> {
-        let read = |part: &[Digest]| part.iter().map(|name| self.read(*name)).collect::<Vec<_>>();
-        thread::scope(|scope| {
+    /// The pages in this order, unless one is missing or damaged and cannot be had `elsewhere`.
+    pub fn read_all(&self, names: &[Digest], elsewhere: Elsewhere) -> Result<Option<Vec<Page>>, Error> {
+        let read = |part: &[Digest]| -> Result<Option<Vec<Page>>, Error> {
+            part.iter().map(|name| self.read_or_mend(*name, elsewhere)).collect()
+        };
+        let parts: Result<Option<Vec<Vec<Page>>>, Error> = thread::scope(|scope| {
             let parts = names.chunks(names.len().div_ceil(READERS).max(1));
             let readers: Vec<_> = parts.map(|part| scope.spawn(move || read(part))).collect();
-            readers.into_iter().flat_map(|reader| reader.join().expect("reading never panics")).collect()
-        })
+            readers.into_iter().map(|reader| reader.join().expect("reading never panics")).collect()
+        });
+        Ok(parts?.map(|parts| parts.concat()))
+    }
+
+    fn read_or_mend(&self, name: Digest, elsewhere: Elsewhere) -> Result<Option<Page>, Error> {
+        if let Some(own) = self.read(name)? {
+            return Ok(Some(own));
+        }
+        let fetched = elsewhere(name);
+        self.write(fetched.iter()).map(|_| fetched)
     }
 
     /// Makes sure that the folder has these pages. Returns how many bytes it had to write.
@@ -67,6 +83,9 @@ impl Pages {
                 fs::create_dir_all(&self.folder).map_err(|error| Error::file(&self.folder, error))?;
                 super::store::replace(&path, &[page.bytes()])?;
                 written += page.bytes().len() as u64;
+                if written > MAX_UNSYNCED_BYTES {
+                    sync(&path)?;
+                }
             }
             sound.insert(page.name());
         }
@@ -91,8 +110,13 @@ impl Pages {
     }
 }
 
+/// Makes a file or a folder durable, if it is there.
+pub(super) fn sync(path: &Path) -> Result<(), Error> {
+    if_there(path, fs::File::open(path).and_then(|file| file.sync_all())).map(drop)
+}
+
 /// `None` if there is no such file.
-pub(super) fn if_there<T>(path: &Path, outcome: io::Result<T>) -> Result<Option<T>, Error> {
+fn if_there<T>(path: &Path, outcome: io::Result<T>) -> Result<Option<T>, Error> {
     match outcome {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         outcome => outcome.map(Some).map_err(|error| Error::file(path, error)),

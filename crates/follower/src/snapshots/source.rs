@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use reqwest::Client;
 
 use super::{Snapshot, Store, blocking, format};
+use crate::Federation;
 
 /// A source that is silent for this long is left.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -37,6 +38,11 @@ impl Source {
         let client = Client::builder().no_proxy().connect_timeout(SILENCE).read_timeout(SILENCE).build();
         let client = client.expect("a client without TLS needs nothing from the system");
         Self { url: url.into(), client, cost: Mutex::default() }
+    }
+
+    /// Those that a node's configuration lists.
+    pub fn all_of(federation: &Federation) -> Vec<Self> {
+        federation.recovery.iter().flat_map(|recovery| &recovery.sources).map(|url| Self::new(url)).collect()
     }
 
     /// The snapshots that it claims to have, newest first.
@@ -121,7 +127,7 @@ impl<'a> Gatherer<'a> {
 
 /// Looks on the node's own disk, and then asks first the source that has cost least. So all get the same share of the
 /// time, and one that lies or stalls is seldom asked.
-async fn find(sources: &[Source], store: Option<&Store>, name: Digest) -> Option<Page> {
+pub(super) async fn find(sources: &[Source], store: Option<&Store>, name: Digest) -> Option<Page> {
     if let Some(pages) = store.map(|store| store.pages.clone())
         && let Ok(Some(page)) = blocking(move || pages.read(name)).await
     {

@@ -107,17 +107,29 @@ async fn pages_are_fetched_past_liars_and_only_for_a_signed_snapshot() {
     assert_eq!(site.start_by_bookmark(&first, key).await, Position(0));
     assert_eq!(start(unconfirmed(), &[&liar, &first]).await.position(), Position(0));
     assert!(start(unconfirmed(), &[&liar, &first, &second]).await.snapshot() == snapshot.state.snapshot());
+}
 
-    // A node believes no snapshot of its own that has a bad page, and fetches only that.
+/// Nobody has signed the snapshot, so the node can go on only from its own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_fetches_only_its_bad_page_and_without_a_source_believes_no_snapshot_that_needs_it() {
+    let (site, _replica, snapshot, [one, two]) = crowd().await;
+    let (whole, asked) = source(&snapshot, &[(&one, one.bytes()), (&two, two.bytes())]).await;
+    let (liar, _) = source(&snapshot, &[(&two, one.bytes())]).await;
     for (node, left) in [("rotten", Some(rotten(&two))), ("torn", Some(Vec::new())), ("lost", None)] {
         snapshot.save(&site.path(node)).unwrap();
         let file = file_of(&site, node, &two);
         left.map_or_else(|| fs::remove_file(&file), |bytes| fs::write(&file, bytes)).unwrap();
         asked.lock().clear();
-        assert!(start(site.node(node), &[&whole]).await.snapshot() == snapshot.state.snapshot());
+        assert!(
+            site.recover(site.node(node), &[&liar, &whole]).await.unwrap().state().snapshot()
+                == snapshot.state.snapshot()
+        );
         assert_eq!(*asked.lock(), [two.name()], "{node}");
         assert!(fs::read(file).unwrap() == two.bytes());
     }
+    snapshot.save(&site.path("alone")).unwrap();
+    fs::write(file_of(&site, "alone", &two), rotten(&two)).unwrap();
+    assert_eq!(site.recover(site.node("alone"), &[&liar]).await.unwrap().state().position(), Position(0));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
