@@ -140,6 +140,9 @@ The costs here are summaries, and most have not been measured.
 | 136 | [Old images of many disks lose confirmed blocks](136-old-images-of-many-disks.md) | in the threat model | It is the price of going on without the last replica. |
 | 154 | [A stopped replica let go of its folder early](154-a-stopped-replica-let-go-of-its-folder-early.md) | fixed | The engine holds the lock until its threads have ended. |
 | 145 | [A restarted gateway repeated an unconfirmed decision](145-an-unconfirmed-decision-was-repeated.md) | fixed | One more read of the index for a repeated request. |
+| 160 | [A late deposit was released before a retired key's sweep had seasoned](160-released-before-a-sweep-had-seasoned.md) | fixed | Such a deposit waits `seasoning_blocks` longer. |
+| 161 | [Dust under a forfeited key failed every audit](161-lost-dust-failed-every-audit.md) | fixed | None. |
+| 162 | [Lost deposits counted as on their way](162-lost-deposits-were-on-time.md) | fixed | None. |
 
 ## What the fixes cost together
 

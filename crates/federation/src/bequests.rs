@@ -18,7 +18,7 @@ use crate::{
     Uptime,
     books::signed,
     ceremony::{AbortReason, Bequest, Ceremony},
-    deposits::{Deposit, HoldReason, Place},
+    deposits::{Deposit, Held, HoldReason, Place},
     epochs::EpochRecord,
     governance::Objection,
     vault::Flight,
@@ -151,13 +151,18 @@ impl State {
         self.epoch_of(key).is_some_and(|record| self.key_state(record.epoch) == KeyState::Forfeited)
     }
 
+    /// Whether this deposit's own coin lies under such a key.
+    pub(crate) fn has_lost_coin(&self, held: &Held) -> bool {
+        held.coin().is_some() && self.is_forfeited(held.key)
+    }
+
     /// Whether a deposit that is held for this reason lies under a forfeited key. Of dust there may be no record.
     pub fn is_lost_deposit(&self, deposit: &Deposit, reason: HoldReason) -> bool {
-        let key = match self.held_deposit(&deposit.outpoint) {
-            Some(held) => held.coin().map(|_| held.key),
-            None => self.epoch(deposit.epoch).filter(|_| reason != HoldReason::Early).map(|it| it.key_id),
-        };
-        key.is_some_and(|key| self.is_forfeited(key))
+        let paid = self.epoch(deposit.epoch).filter(|_| reason != HoldReason::Early);
+        match self.held_deposit(&deposit.outpoint) {
+            Some(held) => self.has_lost_coin(held),
+            None => paid.is_some_and(|it| self.is_forfeited(it.key_id)),
+        }
     }
 
     /// The epochs whose keys await a bequest, oldest first.

@@ -29,7 +29,7 @@ impl State {
     pub fn late_deposits(&self, through: Height) -> impl Iterator<Item = (&Held, Key)> {
         let covered = self.held.late.iter().take_while(move |(height, _)| *height <= through);
         let held = covered.map(|(_, deposit)| &self.held.all[deposit]);
-        held.filter(|held| held.deposit.amount >= self.params.min_deposit)
+        held.filter(|held| held.deposit.amount >= self.params.min_deposit && !self.has_lost_coin(held))
             .filter_map(|held| Some((held, held.deposit.account?)))
     }
 

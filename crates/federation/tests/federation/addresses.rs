@@ -171,3 +171,20 @@ fn a_withdrawal_to_an_address_is_credited_once_even_across_a_rewind() {
     assert_eq!(world.state.settled_coins().filter(|(key, _)| key.script() == request.script).count(), 2);
     assert!(world.state.recount());
 }
+
+#[test]
+fn heirs_move_a_late_deposit_to_a_numbered_address_and_its_owner_gets_it() {
+    let mut world = world();
+    let owner = open(&mut world);
+    world.rotate(4..9);
+    world.advance(30);
+    world.bequeath();
+    world.unsigned.insert(Epoch(0));
+    world.vote(Action::ReleaseLate(federation::Height(u64::MAX)));
+    world.pay(&script(&world, 0, 1), &[BTC], None);
+    world.settle();
+    let planned = world.planned().next_back().unwrap().clone();
+    assert!(planned.signer == Epoch(0) && planned.is_signed_by(&world.signatures(&planned).unwrap()));
+    world.advance(20);
+    assert_eq!(world.balance(owner), BTC);
+}

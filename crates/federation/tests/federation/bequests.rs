@@ -373,3 +373,20 @@ fn no_key_is_forfeited_that_a_committee_holds_or_that_other_money_needs() {
         assert_eq!(objection(&world, epoch), Some(Objection::NotForfeitable(Epoch(epoch))));
     }
 }
+
+/// Its holders had signed it, and had kept that from the log.
+#[test]
+fn a_cancelled_move_that_is_mined_after_all_is_held_and_counted_once() {
+    let mut world = bequeathing();
+    world.unsigned.insert(Epoch(0));
+    let late = world.pay_late(BTC);
+    let planned = world.planned().next_back().unwrap().clone();
+    world.vote(Action::ReleaseLate(federation::Height(u64::MAX)));
+    world.vote(Action::Forfeit { epoch: Epoch(0) });
+    let before = world.state.books();
+    world.mine_these(vec![planned.unsigned()]);
+    world.advance(20);
+    let (after, arrived) = (world.state.books(), sats(BTC) - planned.cost());
+    assert_eq!((after.balances, after.held.amount), (before.balances, arrived));
+    assert!(!world.state.is_releasable(world.state.held_deposit(&late).unwrap()) && world.state.recount());
+}

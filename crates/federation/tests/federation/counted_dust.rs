@@ -91,3 +91,16 @@ fn dust_is_not_released_while_it_is_young_or_off_the_ledger() {
     assert!(!world.state.is_halted());
     assert_eq!(objection(&world, &[last]), waits);
 }
+
+#[test]
+fn counted_dust_under_a_forfeited_key_is_lost_and_the_books_still_pass_a_recount() {
+    let (mut world, ..) = flooded(Params::default());
+    world.rotate(4..8);
+    world.advance(30);
+    world.vote(Action::Forfeit { epoch: Epoch(0) });
+    world.pay(&world.address(0), &[AMOUNT], None);
+    world.settle();
+    let books = world.state.books();
+    assert_eq!((books.held.count, books.lost.count), (0, MAX_RECORDED as u64 + 3));
+    assert!(books.is_balanced() && world.state.recount());
+}

@@ -1,6 +1,6 @@
 //! One vote releases all late deposits up to a height.
 
-use federation::{Event, Height, Params, governance::Action, settlement::Memo};
+use federation::{Epoch, Event, Height, Params, governance::Action, settlement::Memo};
 
 use crate::world::{BTC, World};
 
@@ -74,9 +74,44 @@ fn a_standing_order_waits_until_the_move_has_seasoned_and_can_be_taken_back() {
 fn a_deposit_whose_move_nobody_signs_is_neither_credited_nor_on_time() {
     let mut world = rotated();
     world.vote(Action::ReleaseLate(Height(u64::MAX)));
-    world.unsigned.extend([0, 1].map(federation::Epoch));
+    world.unsigned.extend([0, 1].map(Epoch));
     pay_late(&mut world, 1);
     world.advance(60);
     assert_eq!((released(&world), world.state.late_deposits_on_time()), (0, 0));
     assert_eq!(world.state.books().held.count, 1);
+}
+
+/// After a rewind, former members of key 1 could spend the move's output before the sweep does.
+#[test]
+fn a_deposit_whose_move_reached_a_retired_key_waits_until_the_sweep_from_there_has_seasoned() {
+    let mut world = rotated();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    world.unsigned.insert(Epoch(0));
+    pay_late(&mut world, 1);
+    world.advance(20);
+    world.rotate(8..12);
+    world.advance(50);
+    assert!(world.is_retired(1));
+    world.bequeath();
+    world.events.clear();
+    while released(&world) == 0 && world.tip() < Height(1_000) {
+        world.advance(1);
+    }
+    let swept_at = world.events.iter().find_map(|event| match event {
+        Event::Settled { transaction, height } if transaction.signer == Epoch(1) => Some(*height),
+        _ => None,
+    });
+    assert_eq!((released(&world), world.state.settled_height()), (1, swept_at.unwrap() + SEASONING));
+}
+
+#[test]
+fn no_vote_covers_a_lost_deposit_and_none_is_on_time() {
+    let mut world = rotated();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    world.vote(Action::Forfeit { epoch: Epoch(0) });
+    pay_late(&mut world, 1);
+    world.settle();
+    assert_eq!(world.state.books().lost.count, 1);
+    let covered = world.state.late_deposits(Height(u64::MAX)).count();
+    assert_eq!((covered, world.state.late_deposits_on_time()), (0, 0));
 }
