@@ -62,6 +62,7 @@ CSV's columns are the API's fields. Numbers stay numbers, and text gets an apost
 | `gateway/bookmark.rs` | | also asks for statements, CSV and a search | The same |
 | `lab/outside`'s `withdrawals.fitting` | an overdraft of 10¹⁵ sat must get `insufficient_balance` | under an outflow limit it must get `over_limit` | See below |
 | its `reads.shape` | no read may get 400 | a quote may, only as `over_limit`, and only for more than a quarter of the limit at its position | See below |
+| its `fairness.blame` | a member without a verdict could always be blamed | only if verdicts had opened | `priced`, seed 1, aborts before them, and the clause missed its falsification. It is stricter |
 
 The first run of `amended`, seed 1, **failed** those two clauses. Both still had the answers of rules 2, where protocol.md and api.md have had the new ones since [quotes began to refuse](51-wrong-answers.md). CI does not run that profile.
 It and `priced` also failed `reads.leave`, because we had given a checker that knows bequests a binary from before them.

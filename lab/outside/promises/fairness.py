@@ -63,6 +63,8 @@ def is_true(facts, abort):
     def is_lacking(card):
         """It was excluded as a dealer, or has left a dealing unconfirmed, or another's escrow unchecked."""
         verdicts, excluded = said("verdict", card), members("dealer_excluded")
+        if all(event["ceremony"] != number for event in facts.happened("verdicts_opened")):
+            return card["name"] in excluded
         return card["name"] in excluded or any(
             other["name"] in members(kind) - excluded and not any(getattr(each, bits) >> index & 1 for each in verdicts)
             for kind, bits in (("dealt", "good_shares"), ("escrowed", "checked_escrows"))
