@@ -65,6 +65,7 @@ All in `bulletin`, unless another target is named. `witnesses.rs` is now `restar
 | `a_wiped_replica_does_not_name_its_own_proposal_…` | the same | It is shown a certificate, and not a notarization. |
 | the three `a_confirmed_entry_outlives_…`, `two_replicas_that_run_twice_…`; in `cluster`, the three with twins | the same | The replicas ask no member, or are lied to, so that they still fork. Members of the false branch have intact seals. |
 | `members_that_have_not_caught_up_…_answer_no_poll` | `…_count_for_no_read` | They answer, marked. They have intact seals, so that they still confirm the old block. |
+| that one, and `a_quorum_that_answers_with_an_old_block_…` | the same | The old block must now have a certificate of its own, or the feed that ends there cannot prove it. On a starved host many have none: the second hung in 1 of 40 runs, and now in 0 of 160. |
 | in `cluster`, `wiped_and_damaged_nodes_return_…` | the same | It starts its three signers before it waits for the wiped one. |
 | in `operating`, `replicas_that_restart_beside_a_dead_one_…` and `after_a_power_cut_status_names_…` | `…_until_t_signers_run`, `…_the_signers_…` | Two signers are down too, or nobody would wait. |
 | six others that used the override to start without a replica; all of `follower` | the same | The override is gone. In `follower` a stand-in answers polls, and confirms nothing. |

@@ -8,14 +8,14 @@ use std::{
     },
 };
 
-use bulletin::{Cluster, Preset, Timing, block_at};
+use bulletin::{Block, Cluster, Preset, Reader, Timing, block_at};
 use follower::Doubt;
 use tokio::net::TcpStream;
 
 use crate::{
     frames::{self, ASK_HEAD, HEAD, RECORD},
     load::{eventually, until},
-    members::Members,
+    members::{Members, Node},
     restarts::{append, wipe, without},
     testnet::{
         Setup, Testnet,
@@ -137,12 +137,26 @@ async fn a_member_that_reaches_only_two_replicas_catches_up_by_the_word_of_the_o
     assert!(eventually("a read", gateway.progress.present()).await.0 >= confirmed);
 }
 
+/// A feed that ends with a block proves it only if the block has a certificate of its own. Not every block has.
+async fn confirm_a_certified_block(net: &Testnet, members: &Members, gateway: &Node) -> Block {
+    'blocks: loop {
+        let block = members.confirm_an_entry(gateway, &net.cluster).await.pop().unwrap();
+        for index in 0..4 {
+            let mut reader = Reader::from_height(net.only(index), block.height);
+            if eventually("a record", reader.next_record()).await.unwrap().certified().is_none() {
+                continue 'blocks;
+            }
+        }
+        return block;
+    }
+}
+
 /// Here all four are back at an old anchor, where a gateway stands too. Their agreement must not pass for the present.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn members_that_have_not_caught_up_since_their_start_count_for_no_read() {
     let (net, mut members) = started(Testnet::new(4)).await;
     let first = members.gateway(&net.cluster).await;
-    let old = members.confirm_an_entry(&first, &net.cluster).await.len() as u64;
+    let old = confirm_a_certified_block(&net, &members, &first).await.height;
     members.confirm_an_entry(&first, &net.cluster).await;
     members.stop_all();
 
@@ -166,7 +180,7 @@ async fn members_that_have_not_caught_up_since_their_start_count_for_no_read() {
 async fn a_quorum_that_answers_with_an_old_block_makes_no_read_stale() {
     let (net, mut members) = started(Testnet::new(4)).await;
     let first = members.gateway(&net.cluster).await;
-    let old = members.confirm_an_entry(&first, &net.cluster).await.pop().unwrap();
+    let old = confirm_a_certified_block(&net, &members, &first).await;
     members.confirm_an_entry(&first, &net.cluster).await;
     members.stop_all();
 
