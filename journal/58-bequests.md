@@ -66,3 +66,5 @@ A key under which anything else lies cannot be forfeited, since the vote also dr
 | `a_late_deposit_is_released_once_leavers_start…` | a leaver returned with his key file | `…although_a_leaver_has_destroyed_its_keys` | The runbook now says to destroy it. |
 | `no_node_holds_a_key_or_another_nodes_share` | looked for both keys and their shares | also for the heirs' shares, after the bequest | Its search moved to `harness::search`, for `chaos --profile heirs`. |
 | `assert_may_leave`, `bench decade`, and four tests that asked `may-leave` once | a yes at the retirement | they wait for the bequest | So does `may-leave`. |
+| `the_federations_own_outputs_are_never_credited` | a recipient spent its payout once it was broadcast | once it has settled | It failed once with `TRUC-violation`: a version 2 spend needs the payout mined. |
+| `every_retired_key_is_inherited_before…`, which is new | first demanded a bequest of every seed | of every seed whose log does not fork | It failed on those runs, which end 12 s after the fork. |

@@ -1,7 +1,7 @@
 //! A few seeds for every `cargo test`, and those that have found a bug.
 
 use rayon::prelude::*;
-use simulator::{Scenario, Trace, run};
+use simulator::{Climate, Scenario, Trace, run};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -117,8 +117,10 @@ fn every_retired_key_is_inherited_before_its_holders_leave_in_spite_of_faults_an
         .collect();
     for (seed, outcome) in &outcomes {
         assert!(outcome.failures.is_empty(), "seed {seed}: {:#?}", outcome.failures);
+        // A run ends soon after its log forks, wherever its handover stands.
+        let has_inherited = outcome.counts.keys().any(|what| what.starts_with("keys inherited"));
+        assert!(has_inherited || outcome.climate == Climate::Forked, "seed {seed}: {:?}", outcome.counts);
     }
-    assert!(outcomes.iter().all(|(_, it)| it.counts.keys().any(|what| what.starts_with("keys inherited"))));
 }
 
 #[test]
