@@ -2,7 +2,9 @@
 
 use bitcoin::{Address, Network, address::NetworkUnchecked};
 use federation::{Entry, Key, Request, RequestId};
-use gateway::api::{AddressQuery, Date, DepositQuery, SearchQuery, SignedRequest, StatementQuery, WithdrawalQuery};
+use gateway::api::{
+    AddressQuery, Date, DepositQuery, SearchQuery, SignedRequest, StatementQuery, WithdrawalQuery,
+};
 
 use crate::{
     fixtures::{STAGES, tagged},
