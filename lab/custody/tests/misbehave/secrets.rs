@@ -1,5 +1,7 @@
 //! P5: no node's memory, disk, log or messages hold a signing key, or any share but the node's own.
 
+use std::{collections::BTreeSet, fs};
+
 use anyhow::Result;
 use harness::{
     Devnet, Options, Recorder, Rotation, evidence,
@@ -53,6 +55,10 @@ async fn no_node_holds_a_key_or_another_nodes_share() -> Result<()> {
     // The first heir that has proven its share is a founder too.
     let bequest = state.bequests().next().unwrap();
     let heir = bequest.name(*bequest.ready.keys().next().unwrap());
-    assert_eq!(scanner.disk(&evidence::shares_file(&devnet, &heir))?.len(), 3);
+    // A bequest that ran out of time and was tried again has left one more.
+    let file = evidence::shares_file(&devnet, &heir);
+    let exported = BTreeSet::from_iter(fs::read_to_string(&file)?.lines()).len();
+    assert!(exported >= 3);
+    assert_eq!(scanner.disk(&file)?.len(), exported);
     Ok(())
 }
