@@ -686,3 +686,36 @@ In one trial a lone replica that was wiped in its second volume got both volumes
 | `f3f47970` | `calm --parts --tamper`, seed 3112 | Held, and every falsification was noticed. L2 had nothing to falsify, and was shown to fail on the next run's record |
 | `35e828d5` | `amnesia`, seed 3114, 90 s. All signers were rolled back too, and the copies of the replicas got three members | Held: 3,091 requests, and no answer contradicted. The log stood for at most 24 s |
 | `75875966` | The default, seed 3115. This is the only run since the fix of bug 129 | Held: 2,539 requests. No ceremony aborted, so H2 had no evidence. `--leave`, `--small`, `--thin-reserve`, `--regions` and `--replicas 7` have not been run under rules 3 |
+
+## The cryptography and the money rules of addresses and bequests, read again
+
+A reader who wrote none of it read entries [58](58-bequests.md), [59](59-numbered-addresses.md) and [63](63-dust-late-deposits-and-short-proofs.md) against the code, but for the proofs, and also the lock time of entry 55 and `hardware.rs`. This is a reading and no proof.
+
+| Subject | What was checked, with no flaw found |
+|---|---|
+| numbered addresses | Each message's own key is in the challenge, and with its sign in the nonce coefficient. Hints and blame use the same coefficient, and no coordinator names a number. A hit in the table counts only once its key is derived |
+| the table | A trial that was not kept compared it with libsecp256k1 as it grew: every number at twelve sizes up to 200,001, a sample at 20 million, and 1,100 beyond each end |
+| resharing | A constant term must equal the verification share as a point, so its negation fails. The offset leaves the key alone. Proofs, pads, complaints and escrows name the bequest and the sharing that it starts from. A complaint opens only its author's share |
+| the lock time | It is in every sighash, and every input is final. A plan of an earlier term waits for a poll |
+| ECDSA | Only a low S passes, and only on a proposal, an approval, a cut or a card's custodian. A card's message names the key, so nobody can fit a key to a signature |
+
+Three bugs were found where the new money rules meet, and fixed: [160](bugs/160-released-before-a-sweep-had-seasoned.md), [161](bugs/161-lost-dust-failed-every-audit.md) and [162](bugs/162-lost-deposits-were-on-time.md). Each was shown on the state machine, and not on real processes.
+Two more new tests passed at once: heirs move a deposit to a numbered address, and a cancelled move is mined after all.
+
+| Changed test | Verdict |
+|---|---|
+| bug 51's, `retirement.rs`, `lost_deposits.rs` | Operators still go as soon as they may, and the same sums are asserted. The rewind is new |
+| the signers' three of entry 58 | The same faults and limits. The limit on waits covers more |
+| the four of real processes with leavers | They check the restated M9 and H5, and three have more faults than before. None now follows the runbook's recall of a leaver by hand, though a wiped holder still returns |
+| `assert_may_leave` | Eased by design: it waits for a bequest, and accepts no other reason |
+| the rebuilt chunk's | Stricter, since all signers restart |
+| the hostile ledger's check of seasoning | As strict: only a payout's change is left out |
+| `no_node_holds_a_key_or_another_nodes_share` | Stricter. But by reading, a bequest that is tried again could leave a fourth share where its control counted three. The control now demands every share in the file, and at least three. Nobody else has checked that change |
+
+B4, B6, M9, H5 and S4 are restated as designed. These are **left**, all from reading:
+
+- Payouts may spend what a retired key's sweep brings before that has seasoned. To strand them takes a deep reorganisation and t former members' key files.
+- If former members steal one input of a move, that move stays in flight for ever, with its other deposits. Only an audit with a ledger shows the loss, and no vote writes it off.
+- A key that was never activated cannot be forfeited. Whoever burns more than the reserve there makes the audit fail until the reserve is larger. Nor can a key be forfeited that a slow move has reached after its holders left.
+- A bequest's first phase counts dealings against the heirs' threshold, and not the holders'. The combining counts rightly, so this costs only time or needless escrows.
+- A custodian's device shows only a digest, so the machine that prints it must still be trusted.
