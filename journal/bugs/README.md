@@ -143,6 +143,12 @@ The costs here are summaries, and most have not been measured.
 | 160 | [A late deposit was released before a retired key's sweep had seasoned](160-released-before-a-sweep-had-seasoned.md) | fixed | Such a deposit waits `seasoning_blocks` longer. |
 | 161 | [Dust under a forfeited key failed every audit](161-lost-dust-failed-every-audit.md) | fixed | None. |
 | 162 | [Lost deposits counted as on their way](162-lost-deposits-were-on-time.md) | fixed | None. |
+| 167 | [A cut could name rules that no release has](167-a-cut-to-rules-that-nobody-has.md) | fixed | Each custodian must install the release before checking the cut. |
+| 168 | [Installing a cut again could delete the last copy of blocks](168-a-shorter-cut-file-replaced-a-longer.md) | fixed | None. |
+| 169 | [A new replica could not take a cut](169-new-machines-could-not-take-a-cut.md) | fixed | As beside any bookmark, a gateway's new index begins there. |
+| 170 | [A draft held a stop that others could not check](170-a-stop-that-only-an-archive-proves.md) | fixed | If the quorum needs such a member, it must use `--join`. |
+| 171 | [Old stops could make a cut take hours](171-old-stops-made-a-cut-take-hours.md) | fixed | None. |
+| 172 | [A node could keep a snapshot of the dropped branch](172-a-dropped-snapshot-was-kept.md) | fixed | None. |
 
 ## What the fixes cost together
 

@@ -11,7 +11,7 @@
 //! The cut block's hash is the [cut's id](Cut::id), and the signatures stand in for its certificate. So all who gather
 //! signatures for one cut make the same block.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -263,6 +263,14 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// How many of a quorum's stops, which come newest first, a cut should carry. For a block that the state has forgotten, every node
+    /// must read the log from there on, so such a stop stays only if the quorum needs it.
+    pub fn stops_to_carry(&self, stops: &[Stop]) -> usize {
+        let recent = stops.iter().take_while(|it| self.block_name(it.position).is_some()).count();
+        let place = |card: &Card| stops.iter().position(|it| it.member == card.identity).map(Reverse);
+        self.reached_by_quorum(place).map_or(stops.len(), |Reverse(last)| recent.max(last + 1))
     }
 
     /// Says why this stop does not count for a cut after the last block.

@@ -72,7 +72,8 @@ pub enum Error {
     )]
     NoCutFile(PathBuf),
     #[error(
-        "no snapshot here leads to block {0} of the cut's branch: the blocks between are not in the records, the cut's file or the archive"
+        "no snapshot here leads to block {0} of the cut's branch: the blocks between are not in the records, the cut's file or the archive. \
+         Give a node's --config, or copy the folder `bookmarks` from a machine where the cut is installed"
     )]
     NoWayTo(Position),
     #[error("{}: {bad}", file.display())]

@@ -118,10 +118,10 @@ impl Folder {
             return Err(Error::file(&file.path, problem));
         }
 
-        let is_kept = |block: &_| supposed.leads(&parent.state, *block, parent.anchor(), None);
+        let is_kept = |block: &_| supposed.leads(&parent.state, *block, parent.anchor(), None, |_| ());
         let mut snapshots = self.snapshots(&opening.state)?.map(|snapshot| snapshot.anchor());
         let snapshots_to =
-            snapshots.find(|it| it.position == start || is_kept(it)).map_or(Position(0), |it| it.position);
+            snapshots.find(|it| *it == start || is_kept(it)).map_or(Position(0), |it| it.position);
         let (volume, last_kept) = (parent.state.volume(), parent.anchor());
         let own_last = records.read(volume.number, last_kept.position.since(volume.base)).next();
         let reached = own_last.filter(|record| record.to_block().hash == last_kept.hash).map(|_| last_kept);

@@ -3,8 +3,10 @@
 use std::{
     fs::{self, File},
     io::{self, BufWriter, Seek, Write},
+    num::NonZero,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
 };
 
 use bulletin::export::{Header, Part};
@@ -14,7 +16,12 @@ use super::{
     file::{CutFile, head},
     refusal,
 };
-use crate::{Error, Federation, anchor::Anchor, drafts::Drafts, records::Records, snapshots::Snapshot};
+use crate::{
+    Error, Federation, anchor::Anchor, drafts::Drafts, records::Records, snapshots::Snapshot, stored,
+};
+
+/// A new node can replay this many blocks while the federation waits for it.
+const SHORT_LOG: Position = Position(100_000);
 
 /// The state after a block that is in this signer's records. It only reads there, so the signer may be running.
 pub fn state_at(
@@ -28,9 +35,9 @@ pub fn state_at(
     Ok(own.replay_to(block, Some(&Records::at(data_dir)))?.0)
 }
 
-/// Whether this signer's records, or the files beside the genesis file, show that `block` leads to `tip`.
+/// Whether this signer's records show that `block` leads to `tip`. Its cut's file then does too, to a node that has no archive.
 pub fn is_ancestor(federation: &Federation, data_dir: &Path, block: Anchor, tip: &Snapshot) -> bool {
-    federation.leads(&tip.state, block, tip.anchor(), Some(&Records::at(data_dir)))
+    federation.leads(&tip.state, block, tip.anchor(), Some(&Records::at(data_dir)), |_| ())
 }
 
 /// Writes a cut's file, with the blocks that this signer's records hold up to the cut. It checks no signature.
@@ -117,19 +124,17 @@ pub fn parent(federation: &Federation, path: &Path) -> Result<Snapshot, Error> {
 
 /// The same, and it checks the approvals too.
 pub fn verify(federation: &Federation, path: &Path) -> Result<Snapshot, Error> {
-    let (file, parent) = (Arc::new(CutFile::open(path)?), parent(federation, path)?);
-    federation.supposing(&file)?.check_cut(&file, &parent.state).map(|()| parent)
+    let (file, parent) = (CutFile::open(path)?, parent(federation, path)?);
+    let is_known_to_be_kept = |_, _: &_| true;
+    parent.state.check_cut(&file.signed, is_known_to_be_kept).map_err(|bad| refusal(&file, bad))?;
+    Ok(parent)
 }
 
 fn check_blocks(supposed: &Federation, file: &CutFile, parent: &Snapshot) -> Result<(), Error> {
     parent.state.volumes().for_each(|volume| supposed.learn(volume));
-    for (header, _) in &file.volumes {
+    for (header, part) in &file.volumes {
         let volume = parent.state.volumes().find(|volume| volume.namespace.0 == header.namespace);
-        let is_sound = volume.is_some_and(|volume| {
-            let before = Position(volume.base.0.saturating_add(header.heights.start() - 1));
-            let last = supposed.read_stored(volume, before, None).and_then(|(_, blocks)| blocks.last()?.ok());
-            last.map(|block| (block.height, block.hash)) == supposed.ordered_end(volume)
-        });
+        let is_sound = volume.is_some_and(|volume| ends_its_volume(supposed, volume, header, part));
         if !is_sound {
             return Err(Error::file(
                 &file.path,
@@ -140,8 +145,33 @@ fn check_blocks(supposed: &Federation, file: &CutFile, parent: &Snapshot) -> Res
     Ok(())
 }
 
-/// [Verifies](verify) a cut's file, and copies it to its place beside the genesis file. It replaces no other cut. Unless the files there
-/// now hold the whole log, it leaves a bookmark too, since a new node may have nothing else to start from.
+/// Verifies every certificate, on all cores since the federation waits. Each piece ends with the first block of the next.
+fn ends_its_volume(
+    supposed: &Federation,
+    volume: &Volume,
+    Header { heights, .. }: &Header,
+    part: &Part,
+) -> bool {
+    let Some(end) = supposed.ordered_end(volume).filter(|(last, _)| last == heights.end()) else {
+        return false;
+    };
+    let step = (heights.end() - heights.start()) as usize
+        / thread::available_parallelism().map_or(1, NonZero::get)
+        + 1;
+    let is_sound = |from| {
+        let last = stored::blocks(supposed.cluster_of(volume), part.clone(), from).take(step + 1).last();
+        last.and_then(Result::ok)
+            .is_some_and(|it| it.height - from == step as u64 || (it.height, it.hash) == end)
+    };
+    thread::scope(|scope| {
+        let pieces =
+            Vec::from_iter(heights.clone().step_by(step).map(|from| scope.spawn(move || is_sound(from))));
+        pieces.into_iter().all(|piece| piece.join().expect("reading never panics"))
+    })
+}
+
+/// [Verifies](verify) a cut's file, and copies it to its place beside the genesis file. It replaces no other cut. Unless the log is short
+/// and the cuts' files hold all of it, it leaves a bookmark too, since a new machine has nothing else to start from.
 pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     let (file, parent) = (Arc::new(CutFile::open(path)?), verify(federation, path)?);
     let place = federation.cut_path(file.cut().term + 1);
@@ -152,8 +182,18 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
         ));
     }
     let supposed = federation.supposing(&file)?;
-    if parent.state.volumes().any(|volume| supposed.archived(volume).is_none()) {
+    let is_in_no_cut =
+        |it: &Arc<Volume>| supposed.archived(it).is_none_or(|path| path == supposed.archive_path(it));
+    if parent.state.position() > SHORT_LOG || parent.state.volumes().any(is_in_no_cut) {
         federation.save_bookmark(&parent)?;
+    }
+    // Nodes may have dropped their own copies of the blocks in that file.
+    let is_lacking =
+        |(header, _): &(Header, _)| file.part(&header.namespace, *header.heights.start()).is_none();
+    if CutFile::open(&place).is_ok_and(|there| there.volumes.iter().any(is_lacking))
+        && verify(federation, &place).is_ok()
+    {
+        return Ok(place);
     }
     let drafts = Drafts::beside(&place)?;
     fs::copy(path, drafts.file("cut")).map_err(|error| Error::file(&place, error))?;

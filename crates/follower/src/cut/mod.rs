@@ -15,7 +15,7 @@ mod make;
 mod replay;
 pub(crate) mod stop;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use bulletin::{Block, Hash};
 use federation::{
@@ -153,8 +153,23 @@ impl Federation {
         parent.check_cut(&file.signed, self.is_kept(file, parent)).map_err(|bad| refusal(file, bad))
     }
 
+    /// One pass from the oldest stop in a volume proves all the others there.
     fn is_kept(&self, file: &CutFile, parent: &State) -> impl Fn(Position, &Digest) -> bool {
-        |position, hash| self.leads(parent, Anchor { position, hash: hash.0 }, file.last_kept(), None)
+        let kept = LazyCell::new(move || {
+            let stated = BTreeSet::from_iter(file.signed.stops.iter().map(|it| (it.position, it.hash.0)));
+            let mut kept = BTreeSet::new();
+            for &(position, hash) in &stated {
+                let mut passed = vec![(position, hash)];
+                let see = |block: &Block| passed.extend(stated.get(&(Position(block.height), block.hash)));
+                if !kept.contains(&(position, hash))
+                    && self.leads(parent, Anchor { position, hash }, file.last_kept(), None, see)
+                {
+                    kept.extend(passed);
+                }
+            }
+            kept
+        });
+        move |position, hash| kept.contains(&(position, hash.0))
     }
 }
 

@@ -21,22 +21,22 @@ impl Federation {
         Ok(supposed)
     }
 
-    /// The state after `target`, and the position of the newest bookmark or borrowed snapshot that leads there, or 0.
+    /// The state after `target`, and the block of the newest bookmark or borrowed snapshot that leads there, or block 0.
     pub(super) fn replay_to(
         &self,
         target: Anchor,
         records: Option<&Records>,
-    ) -> Result<(Snapshot, Position), Error> {
+    ) -> Result<(Snapshot, Anchor), Error> {
         let (opening, mut limit) = (Arc::new(self.opening_state()?), target.position);
         loop {
             let start = self.open_bookmark(|at| at <= limit, &opening)?;
             let mut tip = start.unwrap_or(Snapshot { state: Arc::clone(&opening), hash: [0; 32] });
-            let from = tip.state.position();
+            let from = tip.anchor();
             self.replay(&mut tip, target.position, records)?;
             if tip.anchor() == target {
                 return Ok((tip, from));
             }
-            limit = Position(from.0.checked_sub(1).ok_or(Error::NoWayTo(target.position))?);
+            limit = Position(from.position.0.checked_sub(1).ok_or(Error::NoWayTo(target.position))?);
         }
     }
 
@@ -68,14 +68,27 @@ impl Federation {
         Ok(())
     }
 
-    /// Whether the files show that `block` is an ancestor of `tip`, whose state this is.
-    pub(super) fn leads(&self, state: &State, block: Anchor, tip: Anchor, records: Option<&Records>) -> bool {
+    /// Whether the `records`, or without any the files, show that `block` is an ancestor of `tip`, whose state this is. `see` gets each
+    /// block on the way.
+    pub(super) fn leads(
+        &self,
+        state: &State,
+        block: Anchor,
+        tip: Anchor,
+        records: Option<&Records>,
+        mut see: impl FnMut(&Block),
+    ) -> bool {
         let Some(volume) = state.volumes().rfind(|volume| volume.base < block.position) else { return false };
         let next = state.volumes().nth(volume.number as usize + 1);
         let end = next.map_or(tip, |next| Anchor { position: next.base, hash: next.parent.0 });
         let ordered_end = self.cut_of(volume).map_or(end, CutFile::last_kept);
-        let is_the_end = |later: Block| later.hash == ordered_end.hash;
-        [end, ordered_end].contains(&block) || self.blocks_after(volume, block, records).any(is_the_end)
+        let has_the_next = |records: &Records| {
+            records.read(volume.number, block.position.since(volume.base) + 1).next().is_some()
+        };
+        let mut reaches_the_end = || {
+            self.blocks_after(volume, block, records).inspect(&mut see).any(|it| it.hash == ordered_end.hash)
+        };
+        [end, ordered_end].contains(&block) || records.is_none_or(has_the_next) && reaches_the_end()
     }
 
     /// The certified blocks of a volume that extend this one, with their positions for their heights.

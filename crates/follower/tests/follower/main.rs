@@ -14,6 +14,7 @@ mod dissent;
 mod forger;
 mod forks;
 mod late_answers;
+mod long_cut;
 mod member;
 mod pages;
 mod present;

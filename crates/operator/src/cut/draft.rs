@@ -7,7 +7,7 @@ use federation::cut::{BadCut, BadStop, Cut, SignedCut, Stop};
 use federation::{Digest, Epoch, Key, Rules, State};
 use follower::anchor::Anchor;
 
-use super::{OwnSigner, Summary, check_is_free, read_stop};
+use super::{OwnSigner, Summary, check_is_free, check_release, read_stop};
 use crate::motion::ReplicaChanges;
 use crate::words::names;
 
@@ -64,11 +64,13 @@ impl Draft {
             BadCut::Stops { epoch, .. } => anyhow!("{bad}. {}", advice(state, epoch, &stops, &astray)),
             bad => bad.into(),
         })?;
+        stops.truncate(state.stops_to_carry(&stops));
 
         let today = state.cut(&tip.hash);
         let cut =
             Cut { replicas: self.replicas.apply(state)?, rules: self.rules.unwrap_or(today.rules), ..today };
         state.check_unsigned_cut(&cut)?;
+        check_release(&cut)?;
         check_is_free(out, &cut)?;
         let signed = SignedCut { cut, stops, approvals: Vec::new() };
         follower::cut::write(federation, data_dir, me, &signed, out)?;
@@ -87,8 +89,15 @@ fn advice(state: &State, epoch: Epoch, stops: &[Stop], astray: &[String]) -> Str
         committee.members.iter().filter(|card| stops.iter().all(|stop| stop.member != card.identity));
     let (astray, silent): (Vec<_>, Vec<_>) =
         lacking.map(|card| card.name.clone()).partition(|it| astray.contains(it));
-    if astray.len() <= committee.max_faulty() {
+    if astray.is_empty() {
         return format!("Ask {} for theirs", names(&silent));
+    }
+    if astray.len() <= committee.max_faulty() {
+        return format!(
+            "Ask {} for theirs. Your signer's records do not lead from the stops of {}",
+            names(&silent),
+            names(&astray)
+        );
     }
     let most = committee.members.len() - astray.len();
     let risk = match most.saturating_sub(committee.max_faulty()) {

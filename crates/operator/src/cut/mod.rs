@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use federation::cut::{Approval, Cut, Stop};
-use federation::{Digest, Term};
+use federation::{Digest, RULES, Term};
 use follower::Federation;
 use keys::SignerKeys;
 use serde::{Deserialize, Serialize};
@@ -130,7 +130,19 @@ fn read_approval(path: &Path) -> Result<ApprovalFile> {
 pub fn check(federation: &Federation, path: &Path) -> Result<Summary> {
     let signed = follower::cut::read(path)?;
     let replay = if signed.approvals.is_empty() { follower::cut::parent } else { follower::cut::verify };
-    Ok(Summary::checked(&replay(federation, path)?.state, &signed))
+    let state = replay(federation, path)?.state;
+    check_release(&signed.cut)?;
+    Ok(Summary::checked(&state, &signed))
+}
+
+/// The rules never go back, so not even another cut could leave those that no release has.
+fn check_release(Cut { rules, .. }: &Cut) -> Result<()> {
+    ensure!(
+        *rules == RULES || follower::next_release() == Some(*rules),
+        "this cut would upgrade to version {rules} of the rules for good, and no `{}` on the path says that it has them",
+        rules.release()
+    );
+    Ok(())
 }
 
 /// Adds the custodians' approvals to a draft.

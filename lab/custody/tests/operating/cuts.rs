@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use federation::{Digest, Position, Term, cut::Stop};
+use federation::{Digest, Position, RULES, Term, cut::Stop};
 use keys::{KeyFile, SignerKeys};
 use operator::files::{self, Readers};
 
@@ -67,6 +67,18 @@ impl Founders {
         }
     }
 
+    /// Every step, in a federation that has paid one withdrawal. The options are for the draft.
+    pub async fn lose_two_replicas_and_cut(&mut self, options: &str) {
+        self.lose_two_replicas().await;
+        let gatherer = self.stop(&[ALICE, BOB, CAROL]).await;
+        self.operators[gatherer].hot.run(&format!("{} {options}", step("cut-new").trim())).await;
+        for voter in [ALICE, BOB, CAROL] {
+            self.approve_cut(gatherer, voter).await;
+        }
+        self.finish_and_install(gatherer).await;
+        self.assert_all_is_well_after(1).await;
+    }
+
     async fn assert_all_is_well_after(&self, withdrawals: u64) {
         for operator in &self.operators {
             let is_ready = async || {
@@ -106,7 +118,12 @@ async fn custodians_go_on_once_more_than_f_replicas_are_lost() {
     }
     fs::write(hot.file("dave.stop"), format!("\u{feff}{}", stop.replace('\n', "\r\n"))).unwrap();
     hot.assert_fails("custody cut new *.stop --remove-replica $LOST", "4 to 31 replicas").await;
+    hot.assert_fails(&format!("{} --rules {}", step("cut-new").trim(), RULES.next()), "on the path").await;
     hot.step("cut-new").await;
+    let mut upgrade = follower::cut::read(&hot.file("draft.cut")).unwrap();
+    upgrade.cut.rules = RULES.next();
+    follower::cut::reseal(&hot.file("draft.cut"), &upgrade, &hot.file("upgrade.cut")).unwrap();
+    hot.assert_fails("custody cut check upgrade.cut --config signer.toml", "on the path").await;
     let rival = hot.run(&format!("{} --leaders bob --out rival.cut", step("cut-new").trim())).await;
     hot.assert_fails("head -c -1 draft.cut >torn.cut; custody cut check torn.cut", "not a whole cut file")
         .await;

@@ -80,6 +80,31 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
     try_a_later_build(founders.alice(), &next).await;
 }
 
+/// The last release knows no cut, so there a vote brings the new rules.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
+async fn a_cut_brings_new_rules_or_follows_them() {
+    let next = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names the second build");
+    let mut founders = Founders::found().await;
+    for operator in &mut founders.operators {
+        let this = std::fs::read_link(operator.hot.file("bin/custody")).unwrap();
+        operator.hot.set("RELEASE", this.display()).set("RULES", old()).step("install-release").await;
+        operator.hot.set("RELEASE", &next).set("RULES", old().next()).step("install-release").await;
+    }
+    if old() != RULES {
+        founders.alice().step("propose-upgrade").await;
+        founders.vote_unchecked([0, BOB, CAROL]).await;
+        let machines = founders.operators.iter_mut().flat_map(|it| [&mut it.hot, &mut it.cold]);
+        for machine in machines.chain([&mut founders.depositor]) {
+            machine.set("RELEASE", &next).step("adopt-release").await;
+        }
+        founders.alice().await_json("status", "/rules", RULES.0).await;
+    }
+    founders.assert_pays().await;
+    founders.lose_two_replicas_and_cut(&format!("--rules {}", old().next())).await;
+    founders.alice().await_json("status", "/rules", old().next().0).await;
+}
+
 /// The signer hands back to today's release. At the upgrade it must run the installed one, since the download is gone.
 async fn start_early_with_a_download(bob: &mut Machine) {
     bob.run("cp \"$RELEASE\" download").await;

@@ -8,7 +8,7 @@ use federation::{
     cut::{BadCut, BadStop, Cut, SignedCut, Stop},
 };
 use follower::{Federation, anchor::Anchor, cut};
-use harness::{Devnet, Options, eventually};
+use harness::{Devnet, Options, Rotation, eventually};
 use keys::{CustodianKey, KeyFile, SignerKeys};
 use tokio::task::block_in_place;
 
@@ -18,12 +18,18 @@ use crate::{CUSTODY, json};
 const FOUNDING: [&str; 4] = ["b1", "b2", "b3", "b4"];
 const SPARE: [&str; 4] = ["b5", "b6", "b7", "b8"];
 
-/// The spare replicas are down, and have nothing of the log.
-async fn under_load(spares: u16) -> Result<(Devnet, Clients)> {
+fn options(spares: u16) -> Options {
     let options = Options { gateways: 2, spares, spare_replicas: 4, ..Options::quick() };
-    let devnet =
-        Devnet::temporary(CUSTODY, &options.with("presence_ms", 6_000).with("snapshot_interval", 200))
-            .await?;
+    options.with("presence_ms", 6_000).with("snapshot_interval", 200)
+}
+
+async fn under_load(spares: u16) -> Result<(Devnet, Clients)> {
+    under_load_with(options(spares)).await
+}
+
+/// The spare replicas are down, and have nothing of the log.
+async fn under_load_with(options: Options) -> Result<(Devnet, Clients)> {
+    let devnet = Devnet::temporary(CUSTODY, &options).await?;
     wipe(&devnet, &SPARE).await?;
     let clients = Clients::start(&devnet)?;
     clients.are_served_by(0).await?;
@@ -320,5 +326,55 @@ async fn a_leap_of_all_the_replicas_clocks_is_cut_away() -> Result<()> {
     await_words(&devnet, &OLD, "stamped over an hour ahead").await?;
     set_clocks(0)?;
     Stops::of(&devnet, &OLD[..3])?.cut(&devnet, &FOUNDING, &OLD[..3])?;
+    finish(&devnet, clients, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_log_is_cut_before_the_old_committee_is_relieved() -> Result<()> {
+    let (devnet, clients) = under_load_with(options(4).with("phase_deadline_ms", 60_000)).await?;
+    devnet.kill_together(&names(&NEW))?;
+    devnet.rotate(&Rotation::to("s5-s8")?).await?;
+    devnet.kill_together(&names(&OLD[..2]))?;
+    devnet.start_together(&names(&NEW))?;
+    let is_active = async || {
+        let state = federation(&devnet)?.unconfirmed_state().await?;
+        Ok((state.confirmers().count() == 2).then(|| state.position()))
+    };
+    let activated = eventually("the activation", is_active).await?;
+    await_metric(&devnet, "s5", "follower_position", activated.0 as f64).await?;
+    wipe(&devnet, &FOUNDING).await?;
+
+    let refusal = Stops::of(&devnet, &NEW)?.cut(&devnet, &SPARE, &NEW).unwrap_err();
+    assert!(refusal.to_string().contains("3 members of epoch 0, and has 0"), "{refusal}");
+    Stops::of(&devnet, &[&OLD[..3], &NEW[..3]].concat())?.cut(&devnet, &SPARE, &NEW)?;
+    devnet.start_together(&names(&[&SPARE, &OLD[..2]].concat()))?;
+    await_handover(&devnet, 1).await?;
+    devnet.kill_together(&names(&OLD))?;
+    finish(&devnet, clients, 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_machines_need_only_the_cut_and_a_bookmark_once_the_first_volumes_are_archived() -> Result<()> {
+    let (devnet, clients) = under_load_with(options(0).with("volume_bytes", 300_000)).await?;
+    let has_three = async || Ok(devnet.data_dir("s1").join("records/2").exists().then_some(()));
+    eventually("a third volume", has_three).await?;
+    federation(&devnet)?.archive(0).await?;
+    let has_dropped = |name: &&str| !devnet.data_dir(name).join("records/0").exists();
+    eventually("the signers to drop volume 0", async || Ok(OLD.iter().all(has_dropped).then_some(())))
+        .await?;
+    wipe(&devnet, &[&FOUNDING[..], &["s4"]].concat()).await?;
+    Stops::of(&devnet, &OLD[..3])?.cut(&devnet, &SPARE, &OLD)?;
+
+    let (old, new) = (devnet.dir(), devnet.dir().join("new"));
+    copy_genesis(&devnet, "new")?;
+    replicas::copy(&old.join("bookmarks"), &new.join("bookmarks"))?;
+    block_in_place(|| cut::install(&Federation::load(new.join("genesis.toml"))?, &old.join("cut-1")))?;
+    for node in SPARE.into_iter().chain(["s4"]) {
+        start_beside(&devnet, node, "../new").await?;
+    }
+    for node in SPARE.into_iter().chain(["s4"]) {
+        devnet.await_ready(node).await?;
+    }
+    devnet.kill("s1").await?;
     finish(&devnet, clients, 1).await
 }

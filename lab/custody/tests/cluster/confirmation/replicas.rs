@@ -187,7 +187,7 @@ fn twin(name: &str) -> String {
     format!("{name}-twin")
 }
 
-fn copy(from: &Path, to: &Path) -> Result<()> {
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
     ensure!(Command::new("cp").arg("-a").args([from, to]).status()?.success(), "cannot copy {from:?}");
     Ok(())
 }
