@@ -120,6 +120,7 @@ def read_cut(signed: bytes, federation: bytes, blocks: dict[int, SimpleNamespace
     block = SimpleNamespace(stamp=time, time=time, hash=digest, body=b"", entries=[], stopped=set(stops), approved=set(approvals))
     block.sound = follows and reader.done() and all(stops.values()) and all(approvals.values())
     block.opens = SimpleNamespace(namespace=namespace, base=position + 1, replicas=replicas, proposal=None)
+    block.unchanged = amended[len(volume) :]
     return block
 
 
@@ -138,8 +139,9 @@ def read_records(part, replicas):
 
 
 @cache
-def read_export(text, federation, replicas):
-    """The volumes, and the blocks by position, each with the state machine's `time` and its well-signed entries."""
+def read_export(text, federation, replicas, unchanged=b""):
+    """The volumes, and the blocks by position, each with the state machine's `time` and its well-signed entries.
+    If volume 0 may end by its size, give `no_change` of the genesis file."""
     volumes, blocks, now, found = [], {}, 0, list(parts(bytes.fromhex(text)))
     for part in found:
         base, proposal = len(blocks), opener(part.namespace, federation, blocks)
@@ -147,7 +149,8 @@ def read_export(text, federation, replicas):
             replicas = volumes.pop().replicas
         elif proposal:
             replicas = tuple(bytes.fromhex(replica["key"]) for replica in proposal.amendment.replicas)
-        elif volumes or part.namespace != federation:
+            unchanged = no_change(proposal.amendment.rules, proposal.amendment.replicas)
+        elif part.namespace != (by_size(federation, blocks, len(volumes) - 1, unchanged) if volumes else federation):
             raise ValueError(f"nothing on this federation's log opens the volume after position {base}")
         volumes.append(SimpleNamespace(namespace=part.namespace, base=base, replicas=replicas, proposal=proposal))
         for block in read_records(part, replicas):
@@ -162,7 +165,24 @@ def read_export(text, federation, replicas):
             block.height = len(blocks) + 1 - volumes[-1].base
             blocks[len(blocks) + 1] = block
             volumes.append(block.opens)
+            unchanged = block.unchanged
     return volumes, blocks
+
+
+def leb128(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + leb128(number >> 7)
+
+
+def no_change(rules: int, replicas: list[dict[str, str]]) -> bytes:
+    """An amendment that keeps these, less the number of its volume."""
+    fields = [card[field].encode() for card in replicas for field in ("name", "key", "peer_address", "client_address")]
+    return leb128(rules) + leb128(len(replicas)) + b"".join(leb128(len(field)) + field for field in fields) + bytes(3)
+
+
+def by_size(federation: bytes, blocks: dict[int, SimpleNamespace], volume: int, unchanged: bytes) -> bytes:
+    """The next namespace, if this volume ends by its size with the last of these blocks."""
+    end = len(blocks).to_bytes(8) + blocks[len(blocks)].hash
+    return tagged("custody/volume/size/v1", federation + end + leb128(volume) + unchanged)
 
 
 def opener(namespace, federation, blocks):
