@@ -71,5 +71,6 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 59 | [Numbered addresses](59-numbered-addresses.md) | Address n is K + n·G, one table of half the numbers finds it under every key, and an agreed block remembers what was watched. |
 | 60 | [Statements, search, and addresses in the client](60-books.md) | Lines are worked out backwards from the state, so they reach past an upgrade, and a statement checks its own sums. |
 | 55 | [The cut](55-the-cut.md) | The cut block is named by what custodians sign, no count of members spans two terms, and the operator with the highest anchor makes the draft. |
+| 61 | [Accounts in pages](61-pages.md) | Accounts are numbered as they come, so keys, balances and owners are arrays in pages that snapshots share. |
 | 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. |
 | 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. |
