@@ -1,12 +1,13 @@
-//! Every job against `k256`, on the cases that random inputs never reach. Without the instructions there is nothing to test.
+//! Every job against `k256`, on the cases that random inputs never reach. A job needs the instructions.
 
 #![cfg(test)]
 
-use eightfold::{INFINITY, Job, Processor, Xy};
+use eightfold::{INFINITY, Job, Processor, Xy, affine};
 use k256::elliptic_curve::{Field, PrimeField, ops::Reduce, point::AffineCoordinates};
 use k256::{FieldBytes, ProjectivePoint, Scalar};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use zeroize::Zeroizing;
 
 /// The point with this logarithm. `k256` also gives infinity the coordinates (0, 0).
 fn point(logarithm: Scalar) -> Xy {
@@ -83,20 +84,19 @@ fn a_job_with_secrets_leaves_nothing_on_the_stack() {
     /// A few return addresses. One vector of field elements has 260 bytes.
     const HARMLESS: usize = 100;
 
-    let Some(processor) = Processor::detect() else { return };
-    let bytes_left_by = |job: Job| {
+    let leaves_bytes = |job: &(dyn Fn() -> Zeroizing<Vec<Xy>> + Sync)| {
         // The first job makes the tables.
-        processor.run(job);
+        job();
         let (memory, mut stack) = (File::open("/proc/self/mem").unwrap(), vec![0; 512 * 1024]);
         let below = |marker: &u8| (std::ptr::from_ref(marker) as usize - SKIPPED - 512 * 1024) as u64;
         thread::scope(|scope| {
             scope.spawn(|| {
                 clear_stack();
-                let (marker, _results) = (std::hint::black_box(0), processor.run(job));
+                let (marker, _results) = (std::hint::black_box(0), job());
                 memory.read_exact_at(&mut stack, below(&marker)).unwrap();
             });
         });
-        stack.iter().filter(|byte| **byte != 0).count()
+        stack.iter().filter(|byte| **byte != 0).count() > HARMLESS
     };
     #[inline(never)]
     fn clear_stack() {
@@ -104,12 +104,17 @@ fn a_job_with_secrets_leaves_nothing_on_the_stack() {
     }
 
     let (k, p) = (random(1), point(random(2)));
+    let secrets = [&k; 200];
+    assert!(!leaves_bytes(&|| affine::secrets_times_generator(&secrets)));
+    assert!(leaves_bytes(&|| vec![point(k)].into()), "the control is not wiped");
+
+    let Some(processor) = Processor::detect() else { return };
     let left = [
-        Job::SecretTimesGenerator(&[&k; 200]),
+        Job::SecretTimesGenerator(&secrets),
         Job::SecretTimes(&[(&k, p); 200]),
         // The control, which is not wiped.
         Job::TimesPlus(&[(k, p, p); 200]),
     ]
-    .map(bytes_left_by);
-    assert_eq!(left.map(|bytes| bytes > HARMLESS), [false, false, true], "{left:?}");
+    .map(|job| leaves_bytes(&|| processor.run(job)));
+    assert_eq!(left, [false, false, true]);
 }

@@ -1,6 +1,6 @@
 //! Our own curve code against libsecp256k1, on the inputs that an attacker would choose.
 
-use eightfold::Processor;
+use eightfold::{Processor, affine};
 use k256::elliptic_curve::Field;
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
@@ -131,13 +131,44 @@ fn eightfold_agrees_with_the_libraries_on_every_operation() {
     }
 }
 
+/// Lists long enough for affine additions, which choose new blinds each time.
 #[test]
-fn only_the_default_setting_lets_eightfold_see_a_secret() {
+fn affine_products_and_sums_agree_with_libsecp256k1() {
+    let extremes = extreme_points();
+    for round in 0..rounds() {
+        let rng = &mut ChaCha20Rng::seed_from_u64(round);
+        let count = rng.gen_range(0..if round % 21 == 0 { 700 } else { 60 });
+        let mut secrets: Vec<_> = (0..count).map(|_| SecretScalar::new(awkward_scalar(rng))).collect();
+        let mut expected: Vec<_> = secrets.iter().map(SecretScalar::public).collect();
+        assert_eq!(Arithmetic::Portable.secrets_times_generator(&secrets), expected, "round {round}");
+
+        // A zero, or a short list, has sent those to the library.
+        secrets.retain(|k| *k.expose() != Scalar::ZERO);
+        expected.retain(Option::is_some);
+        let ours = affine::secrets_times_generator(&Vec::from_iter(secrets.iter().map(SecretScalar::expose)));
+        assert_eq!(Vec::from_iter(crate::curve::points(ours)), expected, "round {round}");
+
+        let related = related_points(&extremes, rng);
+        let finite: Vec<_> =
+            related.iter().filter_map(Point::from_affine).chain([Point::generator()]).collect();
+        let list = |_| (0..rng.gen_range(0..9)).map(|_| pick(&finite, rng)).collect();
+        let lists: Vec<Vec<_>> = (0..count).map(list).collect();
+        assert_eq!(
+            Arithmetic::Portable.sums(&lists),
+            Vec::from_iter(lists.iter().map(Point::sum)),
+            "round {round}"
+        );
+    }
+}
+
+#[test]
+fn the_cautious_settings_let_eightfold_see_no_secret() {
     let has_it = Processor::detect().is_some();
     let uses =
         |it: Arithmetic| [Secrecy::Secret, Secrecy::Public].map(|secrecy| it.processor(secrecy, 8).is_some());
-    let settings = [Arithmetic::Auto, Arithmetic::Public, Arithmetic::Library];
-    assert_eq!(settings.map(uses), [[has_it, has_it], [false, has_it], [false, false]]);
+    let settings = [Arithmetic::Auto, Arithmetic::Portable, Arithmetic::Public, Arithmetic::Library];
+    assert_eq!(settings.map(uses), [[has_it, has_it], [false, false], [false, has_it], [false, false]]);
+    assert_eq!(settings.map(|it| it.allows(Secrecy::Secret)), [true, true, false, false]);
 }
 
 /// Equal points are taken together, which spares the slower library most of the work.

@@ -12,16 +12,13 @@ mod point;
 
 use std::array::from_fn;
 
-use k256::{FieldBytes, Scalar, elliptic_curve::ops::Reduce};
-use zeroize::{Zeroize, Zeroizing};
+use k256::Scalar;
+use zeroize::Zeroizing;
 
 use self::field::{Element, SLOTS};
 use self::multiply::{plus_times_generator, times, times_small};
 use self::point::{Projective, VECTORS_PER_INVERSION};
-use crate::{INFINITY, Job, Xy};
-
-/// More than `compute` ever uses. A test checks that nothing is left beyond it.
-const WIPED_STACK_BYTES: usize = 128 * 1024;
+use crate::{INFINITY, Job, Xy, random_bytes, random_scalar, wipe_stack};
 
 #[target_feature(enable = "avx512ifma")]
 pub fn run(job: Job) -> Zeroizing<Vec<Xy>> {
@@ -88,20 +85,13 @@ fn in_vectors<T>(items: &[T], sums: impl Fn([&T; SLOTS]) -> Projective) -> Zeroi
     results
 }
 
-/// Blinds change no result, so they need not come from the caller's generator.
-fn random_bytes() -> [[u8; 32]; SLOTS] {
-    let mut bytes = [[0; 32]; SLOTS];
-    rand::RngCore::fill_bytes(&mut rand::thread_rng(), bytes.as_flattened_mut());
-    bytes
-}
-
 fn random_scalars() -> [Scalar; SLOTS] {
-    random_bytes().map(|bytes| Scalar::reduce(&FieldBytes::from(bytes)))
+    from_fn(|_| random_scalar())
 }
 
 /// Between 2^254 and 2^255, and so never zero in the field.
 fn random_factor() -> Element {
-    let mut factors = random_bytes();
+    let mut factors: [_; SLOTS] = from_fn(|_| random_bytes());
     for factor in &mut factors {
         factor[0] = factor[0] & 0x3f | 0x40;
     }
@@ -126,9 +116,4 @@ fn wipe_registers() {
             options(nostack, preserves_flags),
         );
     }
-}
-
-#[inline(never)]
-fn wipe_stack() {
-    [0u64; WIPED_STACK_BYTES / 8].zeroize();
 }

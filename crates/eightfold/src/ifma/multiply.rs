@@ -4,28 +4,19 @@ use std::arch::x86_64::*;
 use std::array::from_fn;
 use std::sync::LazyLock;
 
-use k256::elliptic_curve::{BatchNormalize, PrimeField, point::AffineCoordinates};
-use k256::{AffinePoint, ProjectivePoint, Scalar, U256};
+use k256::{AffinePoint, Scalar, elliptic_curve::point::AffineCoordinates};
 
-use super::digits::{Digits, HALF_BITS, WHOLE_BITS};
+use super::digits::{Digits, HALF_BITS};
 use super::field::{Element, SLOTS, splat};
 use super::point::{Affine, Projective};
+use crate::{endomorphism::BETA, generator};
 
-/// The bits in a digit for the generator. Its 32 entries fill four vectors, which two permutations can pick from.
-const GENERATOR_WIDTH: usize = 6;
-/// The bits in a digit for any other point, whose table must be made each time.
+/// The bits in a digit for a point other than the generator, whose table must be made each time.
 const WIDTH: usize = 4;
-/// The cube root of one for which `λ·(x, y) = (β·x, y)`.
-const BETA: U256 = U256::from_be_hex("7ae96a2b657c07106e64479eac3434e99cf0497512f58995c1396c28719501ee");
 
-/// For each place, the 32 odd multiples of `64^place·G/2`, one in each slot. That is 110 kB, made by `k256`.
+/// The generator's rows, in 110 kB. A row's 32 entries fill four vectors, which two permutations can pick from.
 static GENERATOR_TABLE: LazyLock<Vec<[Affine; 4]>> = LazyLock::new(|| {
-    let mut base = ProjectivePoint::GENERATOR * Scalar::TWO_INV;
-    let row = |_| {
-        let odd: Vec<_> =
-            std::iter::successors(Some(base), |last| Some(base.double() + last)).take(32).collect();
-        base += odd[31];
-        let odd = ProjectivePoint::batch_normalize(odd.as_slice());
+    let row = |odd: [AffinePoint; 32]| {
         from_fn(|vector| {
             let [x, y] = [AffinePoint::x, AffinePoint::y].map(|coordinate| {
                 Element::read(from_fn(|slot| coordinate(&odd[SLOTS * vector + slot]).into()).each_ref())
@@ -33,7 +24,7 @@ static GENERATOR_TABLE: LazyLock<Vec<[Affine; 4]>> = LazyLock::new(|| {
             Affine { x, y }
         })
     };
-    (0..WHOLE_BITS / GENERATOR_WIDTH).map(row).collect()
+    generator::rows().map(row).collect()
 });
 
 /// `sum + k·G`, with 43 additions and no doubling.
@@ -41,7 +32,7 @@ static GENERATOR_TABLE: LazyLock<Vec<[Affine; 4]>> = LazyLock::new(|| {
 pub fn plus_times_generator(mut sum: Projective, k: &[Scalar; SLOTS]) -> Projective {
     let digits = Digits::doubled(k);
     for (place, [a, b, c, d]) in GENERATOR_TABLE.iter().enumerate() {
-        let (index, is_negative) = digits.at(place, GENERATOR_WIDTH);
+        let (index, is_negative) = digits.at(place, generator::WIDTH);
         let pick = |mut first: Element, second: Element| {
             for i in 0..5 {
                 first.0[i] = _mm512_permutex2var_epi64(first.0[i], index, second.0[i]);

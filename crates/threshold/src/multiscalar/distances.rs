@@ -2,14 +2,11 @@
 //!
 //! The table depends on nothing but the curve, so a process has one, which grows when a search needs more of it.
 
-#![allow(clippy::op_ref, clippy::assign_op_pattern, reason = "only `a * &b` is inlined, which saves a tenth")]
-
 use std::sync::RwLock;
 
-use super::{
-    SMALL,
-    buckets::{Field, Finite},
-};
+use eightfold::affine::{Field, Finite};
+
+use super::SMALL;
 use crate::curve::Point;
 
 /// So many sums, and as many differences, share one inversion.
@@ -100,24 +97,23 @@ fn multiples(factors: &[u32]) -> Vec<Finite> {
 }
 
 /// The tags of `centre + point` and `centre − point`, unless the two have the same x. Both slopes have the same
-/// denominator, and all denominators share one inversion, as in [`super::buckets`].
+/// denominator, and all denominators share one inversion, as in [`eightfold::affine`].
 fn sums_and_differences(centre: Finite, points: &[Finite]) -> Vec<Option<[Tag; 2]>> {
-    let (minus_x, minus_y, mut product) = (centre.x.negate(1), centre.y.negate(1), Field::ONE);
+    let mut product = Field::ONE;
     let mut runs = Vec::with_capacity(points.len());
     for (index, point) in points.iter().enumerate() {
-        let run = point.x + minus_x;
-        if !bool::from(run.normalizes_to_zero()) {
+        let run = point.x - centre.x;
+        if !run.is_zero_vartime() {
             runs.push((index, run, product));
-            product = product * &run;
+            product = product.times(&run);
         }
     }
-    let (mut inverse, mut tags) =
-        (product.invert_vartime().expect("no run is zero"), vec![None; points.len()]);
+    let (mut inverse, mut tags) = (product.inverse_vartime(), vec![None; points.len()]);
     for (index, run, earlier) in runs.into_iter().rev() {
-        let (Finite { x, y }, inverse_of_run) = (points[index], inverse * &earlier);
-        let rest = x.negate(1) + minus_x;
-        tags[index] = Some([minus_y, centre.y].map(|it| tag(((y + it) * &inverse_of_run).square() + rest)));
-        inverse = inverse * &run;
+        let (Finite { x, y }, inverse_of_run) = (points[index], inverse.times(&earlier));
+        let slopes = [y, -y].map(|y| (y - centre.y).times(&inverse_of_run));
+        tags[index] = Some(slopes.map(|slope| tag(slope.times(&slope) - x - centre.x)));
+        inverse = inverse.times(&run);
     }
     tags
 }

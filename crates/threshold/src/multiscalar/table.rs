@@ -2,12 +2,10 @@
 
 use std::sync::LazyLock;
 
+use eightfold::affine::Finite;
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::BatchNormalize};
 
-use super::{
-    buckets::{Buckets, Finite},
-    digits::signed_digits,
-};
+use super::{buckets::Buckets, digits::signed_digits, to_points};
 use crate::curve::Point;
 
 /// Made once, so it can be large.
@@ -65,8 +63,4 @@ impl Table {
         }
         products.sums()
     }
-}
-
-fn to_points(sums: Vec<Option<Finite>>) -> Vec<Option<Point>> {
-    sums.into_iter().map(|sum| Point::from_affine(&sum?.to_affine())).collect()
 }

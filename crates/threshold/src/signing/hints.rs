@@ -4,15 +4,15 @@
 //! `eightfold` sends them along as hints. A signer that signed under a wrong `R` would give away its share, so it checks them all,
 //! with one random combination: `Σ w·(R1 - R) + Σ (w·b)·R2 = 0`.
 
-use k256::elliptic_curve::BatchNormalize;
-use k256::{AffinePoint, ProjectivePoint, Scalar};
+use eightfold::affine::Finite;
+use k256::{ProjectivePoint, Scalar};
 
 use super::nonce::AggregateNonce;
 use crate::Arithmetic;
 use crate::arithmetic::Secrecy;
 use crate::curve::Point;
 use crate::hash::Hasher;
-use crate::multiscalar::sum_of_products;
+use crate::multiscalar::{sum_of_finite_products, sums};
 
 /// Below this many messages, computing each point is as fast.
 const MIN_BATCH: usize = 48;
@@ -43,20 +43,20 @@ fn are_right(hints: &[Point], nonces: &[AggregateNonce], coefficients: &[Scalar]
     if hints.len() != nonces.len() || coefficients.len() != nonces.len() {
         return false;
     }
-    let affine = |half: Option<Point>| half.map_or(AffinePoint::IDENTITY, Point::to_affine);
-    let gap = |(nonce, hint): (&AggregateNonce, &Point)| -hint.to_projective() + affine(nonce.0[0]);
-    let gaps: Vec<_> = nonces.iter().zip(hints).map(gap).collect();
-    let gaps = ProjectivePoint::batch_normalize_vartime(gaps.as_slice());
+    let gap = |(nonce, hint): (&AggregateNonce, &Point)| {
+        nonce.0[0].map(Finite::from).into_iter().chain([Finite::from(*hint).negated()])
+    };
+    let gaps = sums(nonces.iter().zip(hints).map(gap));
 
     let mut terms = Vec::with_capacity(2 * hints.len());
     for (index, weight) in weights(hints, nonces, coefficients).enumerate() {
-        terms.push((gaps[index], weight));
-        terms.push((affine(nonces[index].0[1]), weight * coefficients[index]));
+        terms.extend(gaps[index].map(|gap| (gap, weight)));
+        terms.extend(nonces[index].0[1].map(|second| (second.into(), weight * coefficients[index])));
     }
-    sum_of_products(&terms) == ProjectivePoint::IDENTITY
+    sum_of_finite_products(terms.into_iter()) == ProjectivePoint::IDENTITY
 }
 
-/// 128-bit weights, hashed from all that they test, so that the coordinator cannot fit its hints to them.
+/// Signed 128-bit weights, hashed from all that they test, so that the coordinator cannot fit its hints to them.
 fn weights(
     hints: &[Point],
     nonces: &[AggregateNonce],
@@ -68,7 +68,7 @@ fn weights(
     }
     (0..hints.len() as u64).map(move |index| {
         let hash = seed.clone().with(index.to_be_bytes()).finish();
-        Scalar::from(u128::from_be_bytes(std::array::from_fn(|i| hash[i])))
+        Scalar::from(u128::from_be_bytes(std::array::from_fn(|i| hash[i]))) - Scalar::from(1u128 << 127)
     })
 }
 

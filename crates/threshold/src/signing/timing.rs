@@ -123,6 +123,20 @@ fn a_stopwatch_cannot_tell_secrets_apart_in_eightfold() {
     assert_eq!(found, [false, false, false, true]);
 }
 
+#[test]
+#[ignore = "it measures time: run it alone, in a release build"]
+fn a_stopwatch_cannot_tell_secrets_apart_in_affine_additions() {
+    let (portable, many) = (Arithmetic::Portable, |is_fixed| [(); 32].map(|()| secret(is_fixed)));
+    let control = |k: [SecretScalar; 32]| {
+        (portable.secrets_times_generator(&k), Point::generator().times(k[0].expose()))
+    };
+    let found = [
+        leaks("secrets times generator", 20_000, many, |k| portable.secrets_times_generator(&k)),
+        leaks("control, with one more product in variable time", 20_000, many, control),
+    ];
+    assert_eq!(found, [false, true]);
+}
+
 /// Valgrind reports every branch and every address that depends on memory which it takes to be undefined.
 #[cfg(target_arch = "x86_64")]
 mod valgrind {
@@ -169,5 +183,16 @@ mod valgrind {
             assert_eq!(reports(sign), 0);
         }
         assert!(reports(|| share.scalar.expose().invert_vartime()) > 0, "is this running under Valgrind?");
+    }
+
+    #[test]
+    #[ignore = "it needs Valgrind, and a release build"]
+    fn no_branch_or_address_in_affine_additions_depends_on_a_secret() {
+        let secrets = [(); 33].map(|()| secret(false));
+        secrets.iter().for_each(hide);
+        let secrets = secrets.each_ref().map(SecretScalar::expose);
+        assert_eq!(reports(|| eightfold::affine::secrets_times_generator(&secrets)), 0);
+        let control = || Arithmetic::Portable.multiples_of_generator(&[*secrets[0]]);
+        assert!(reports(control) > 0, "is this running under Valgrind?");
     }
 }
