@@ -719,3 +719,35 @@ B4, B6, M9, H5 and S4 are restated as designed. These are **left**, all from rea
 - A key that was never activated cannot be forfeited. Whoever burns more than the reserve there makes the audit fail until the reserve is larger. Nor can a key be forfeited that a slow move has reached after its holders left.
 - A bequest's first phase counts dealings against the heirs' threshold, and not the holders'. The combining counts rightly, so this costs only time or needless escrows.
 - A custodian's device shows only a digest, so the machine that prints it must still be trusted.
+
+## A second reading of the cut
+
+Someone who wrote none of it read the rules, the nodes' part and the commands. Nothing was found that lets a cut drop a confirmed block. Bugs [167 to 172](bugs/README.md) were found and fixed. Most need a log that is longer than any test had made.
+
+**Polls need no term.** A tally knows only the hashes of its own term, and a signer that has taken a cut vouches for nothing before the cut block. So answers of two terms never add up. Two rival cuts share a term and a lock time, but that is the case of a fork within one term, with the same bound.
+
+| Never run before | Result |
+|---|---|
+| a block that panics | In one trial, a planted panic ended all eleven nodes at each of three starts. After a cut by the commands, every answer stood and the audit passed. No test repeats it |
+| a cut that changes the rules, and one after the upgrade from version 2 | Passed, with two real builds: `a_cut_brings_new_rules_or_follows_them` |
+| stops over 4,096 blocks old | The verdicts were right, but see bugs 170 and 171. These run on a made-up log, and not through the commands |
+| a crash while a node takes a cut | Passed. The test writes the note that a crash would leave, before the deletions and after, and kills no process |
+| a cut before the relief | Passed, on real processes under load |
+| new machines, after volumes have ended by size and been archived | Bug 169 |
+
+| Changed test | Verdict |
+|---|---|
+| rival cuts | As strict. It only writes the winning cut earlier |
+| the dead return | As strict. Paused replicas go on ordering, which is the dangerous case; restarted ones now wait for t signers. `chaos --profile cut` still restarts them |
+| `known_bug_52`'s lost replicas | Stricter: the vote must be carried, and not only appended |
+| the simulator's judge of forks | The same without a cut |
+| chaos's check for crashed nodes | As strict. A process that has ended is still not found |
+
+These are **left**, and were seen only by reading:
+
+- A cut's file holds every volume that is not archived, and is copied and verified at three steps. A block took 45 µs of processor time with one replica. No log of over 100,000 blocks was tried.
+- If the quorum needs a very old stop, each check reads the rest of its volume on one core.
+- `cut stop` does not ask whether a restored signer has caught up. Such a member counts as faulty.
+- A vote to pause that came after the last block kept is dropped with its block. The runbook now says so.
+- If a fuller file of the same cut is installed under a running node, that node can read no blocks from it until it restarts.
+- A signer that fetches the end of a cut volume from an old replica may store a few dropped blocks, for their certificate. If it then loses every snapshot since the cut, it needs an empty folder.
