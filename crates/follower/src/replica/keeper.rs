@@ -51,7 +51,13 @@ impl Keeper {
     async fn archive_next(&self) -> Result<bool, Error> {
         let (federation, holdings, volumes) =
             (&self.federation, self.stock.holdings(), self.federation.volumes());
-        let number = holdings.archived.max(holdings.first_kept);
+        // A file that has gone is written again, and till then nobody is told that its volume is archived.
+        let is_gone = |number: &&u64| {
+            volumes.get(**number as usize).is_some_and(|it| federation.archived(it).is_none())
+        };
+        let gone = holdings.whole.range(..holdings.archived).find(is_gone);
+        let number = gone.copied().unwrap_or(holdings.archived.max(holdings.first_kept));
+        self.stock.archived.fetch_min(number, Relaxed);
         let Some([volume, next, ..]) = volumes.get(number as usize..) else { return Ok(false) };
         if self.confirmed() < next.base {
             return Ok(false);

@@ -40,8 +40,8 @@ fn copies(bank: &Bank, volume: u64) -> usize {
     logs.iter().chain(&records).filter(|folder| folder.exists()).count()
 }
 
-async fn await_complaint(bank: &Bank, name: &str, words: &str) -> Result<()> {
-    let log = bank.devnet.dir().join(name).join("log");
+async fn await_complaint(devnet: &Devnet, name: &str, words: &str) -> Result<()> {
+    let log = devnet.dir().join(name).join("log");
     eventually(words, async || fs::read_to_string(&log).ok()?.contains(words).then_some(())).await
 }
 
@@ -68,15 +68,15 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
 
     // With no archive, and then with a bad one.
     let archive = devnet.dir().join("archive");
-    await_complaint(&bank, "g2", "its oldest volume is not archived").await?;
-    await_complaint(&bank, "s1", "volume 0 is not archived").await?;
-    await_complaint(&bank, "b1", "no such folder to archive in").await?;
+    await_complaint(devnet, "g2", "its oldest volume is not archived").await?;
+    await_complaint(devnet, "s1", "volume 0 is not archived").await?;
+    await_complaint(devnet, "b1", "no such folder to archive in").await?;
     let bad = devnet.dir().join("bad");
     fs::create_dir(&bad)?;
     fs::write(bad.join("volume-00000.log"), "rot")?;
     fs::rename(bad, &archive)?;
     for name in REPLICAS.into_iter().chain(SIGNERS).chain(["g2"]) {
-        await_complaint(&bank, name, "volume-00000.log").await?;
+        await_complaint(devnet, name, "volume-00000.log").await?;
     }
     eventually("the alarm", async || {
         let alarms = bank.gateways[1].alarms().await.ok()?.items;
@@ -145,5 +145,30 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
     load.stop().await;
     assert_eq!(harness::check(&recorder.finish().await?), []);
     assert_eq!(custody(&bank, "audit").await?["ok"], true);
+    Ok(())
+}
+
+/// Rot is most likely found days after the file was written, when its volume is to be pruned.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_archives_a_volume_again_once_its_bad_file_is_moved_away() -> Result<()> {
+    let devnet =
+        Devnet::scratch(env!("CARGO_BIN_EXE_custody"), &Options::quick().with("volume_bytes", 30_000))?;
+    devnet.configure("b1", |config| {
+        config.insert("disk_limit_mb".into(), 20.into());
+        Ok(())
+    })?;
+    let file = |volume| devnet.dir().join(format!("archive/volume-{volume:05}.log"));
+    fs::create_dir(devnet.dir().join("archive"))?;
+    devnet.up().await?;
+    eventually("two volumes to be archived", async || file(1).exists().then_some(())).await?;
+    let sound = fs::read(file(0))?;
+    fs::write(file(0), "rot")?;
+    fs::write(devnet.data_dir("b1").join("ballast"), vec![1; 20 << 20])?;
+    await_complaint(&devnet, "b1", "volume-00000.log").await?;
+
+    fs::remove_file(file(0))?;
+    let note = devnet.data_dir("b1").join("first-volume");
+    eventually("the replica to prune", async || note.exists().then_some(())).await?;
+    assert!(fs::read(file(0))? == sound);
     Ok(())
 }
