@@ -3,7 +3,11 @@
 //! The proof is that of the request that opened it. A number is its owner's for good, so what has been proven once is
 //! remembered beside the genesis file: years later, every gateway may have started from a later bookmark.
 
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use federation::{
@@ -18,7 +22,10 @@ use gateway::{
 use serde::{Deserialize, Serialize};
 
 use crate::canvass::{ask_each, unanimous, unopposed};
-use crate::{files, proven, trust::Trust};
+use crate::{
+    files, proven,
+    trust::{Trust, Weight},
+};
 
 #[derive(Serialize, Deserialize)]
 struct Remembered {
@@ -34,16 +41,22 @@ pub async fn check(
     patience: Duration,
 ) -> Result<()> {
     let mut words = ask_each(gateways, async |gateway| ask(gateway, owner, number).await).await;
-    let is_denial =
-        |word: &Result<_>| word.as_ref().is_err_and(|error| !error.is::<gateway::client::Error>());
+    let denials = gateways.each().zip(&words).filter(|(_, word)| is_denial(word));
+    let deniers: BTreeSet<_> = denials.map(|(gateway, _)| gateway.url(0).to_owned()).collect();
     words.sort_by_key(|word| !is_denial(word));
-    let (is_claimed, is_denied) = (words.iter().any(Result::is_ok), words.iter().any(is_denial));
+    let (is_claimed, is_denied) = (words.iter().any(Result::is_ok), !deniers.is_empty());
     let verdict = match trust {
         Some(trust) if !is_denied && recall(trust, number) == Some(owner) => Ok(()),
-        Some(trust) if is_claimed || !is_denied => prove(gateways, trust, owner, number, patience).await,
+        Some(trust) if is_claimed || !is_denied => {
+            prove(gateways, deniers, trust, owner, number, patience).await
+        }
         _ => unanimous(words, |_| ()).map(drop),
     };
     verdict.with_context(|| format!("address {number} is not known to be this account's, so do not pay it"))
+}
+
+fn is_denial(word: &Result<DepositAddress>) -> bool {
+    word.as_ref().is_err_and(|error| !error.is::<gateway::client::Error>())
 }
 
 async fn ask(gateway: &Client, owner: Key, number: AddressNumber) -> Result<DepositAddress> {
@@ -54,30 +67,47 @@ async fn ask(gateway: &Client, owner: Key, number: AddressNumber) -> Result<Depo
     }
 }
 
+/// A past committee's keys can forge the proof. So it outweighs a denial only once that gateway has shown its committee.
 async fn prove(
     gateways: &Client,
+    deniers: BTreeSet<String>,
     trust: &Trust,
     owner: Key,
     number: AddressNumber,
     patience: Duration,
 ) -> Result<()> {
-    let trust = &trust.refresh(gateways).await;
-    let prove_at = async |gateway: &Client| {
-        let opening = ask(gateway, owner, number).await?.request;
-        let opening = opening
-            .context("it is older than the gateway's history: ask an older gateway, or open another")?;
-        let read = move |proof: &Proof, root: Root| {
-            let fate = proof.fate(root, &opening.request(&owner))?;
-            let is_its_own =
-                matches!(fate, Fate::Accepted(Sequence(opened), _) if opened == u64::from(number.0));
-            ensure!(is_its_own, "the members do not vouch for the gateway's word");
-            Ok(())
+    let (mut trust, mut heard) = (trust.refresh(gateways).await, BTreeSet::new());
+    let deniers = Mutex::new(deniers);
+    let deniers = || deniers.lock().expect("nothing panics with this lock");
+    loop {
+        let prove_at = async |gateway: &Client| {
+            let word = ask(gateway, owner, number).await;
+            deniers().extend(is_denial(&word).then(|| gateway.url(0).to_owned()));
+            let opening = word?
+                .request
+                .context("it is older than the gateway's history: ask an older gateway, or open another")?;
+            let read = move |proof: &Proof, root: Root| {
+                let fate = proof.fate(root, &opening.request(&owner))?;
+                let is_its_own =
+                    matches!(fate, Fate::Accepted(Sequence(opened), _) if opened == u64::from(number.0));
+                ensure!(is_its_own, "the members do not vouch for the gateway's word");
+                Ok(())
+            };
+            proven::check(gateway, Some((opening.account, opening.id)), &trust, read).await
         };
-        proven::check(gateway, Some((opening.account, opening.id)), trust, read).await
-    };
-    trust.believe(unopposed(gateways, patience, prove_at, |_| (), |it| it.1.is_full()).await?)?;
-    remember(trust, owner, number);
-    Ok(())
+        let answers = unopposed(gateways, patience, prove_at, |_| (), |it| it.1.is_full()).await?;
+        let is_unheard = |it: &Client| deniers().contains(it.url(0)) && heard.insert(it.url(0).to_owned());
+        let unheard: Vec<_> = gateways.each().filter(is_unheard).collect();
+        if unheard.is_empty() {
+            trust.believe(answers)?;
+            remember(&trust, owner, number);
+            return Ok(());
+        }
+        for denier in unheard {
+            let shown = Arc::make_mut(&mut trust).hear(&denier, patience).await;
+            shown.with_context(|| format!("{} denies it, and shows no committee", denier.url(0)))?;
+        }
+    }
 }
 
 /// Notes what has been proven.

@@ -11,6 +11,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use federation::proof::{BadProof, Incumbent, Proof, Root};
@@ -18,7 +19,10 @@ use federation::{AddressNumber, Genesis, Key, RequestId};
 use gateway::{Client, api::ProofQuery};
 use tokio::task::spawn_blocking;
 
-use crate::{canvass::ask_each, files};
+use crate::{
+    canvass::{ask_each, until_unanimous},
+    files,
+};
 
 const HEADING: &str =
     "# The newest committee that `custody account` has seen proven. It believes no earlier one.\n\n";
@@ -66,11 +70,19 @@ impl Trust {
 
     /// Asks every gateway which committee is active.
     pub(crate) async fn refresh(&self, gateways: &Client) -> Arc<Self> {
-        let ask = async |gateway: &Client| {
-            self.examine(gateway, None, |proof, root| Ok(proof.incumbent(root)?)).await
-        };
-        let shown = ask_each(gateways, ask).await.into_iter().flatten().collect();
-        Arc::new(Self { shown, ..self.clone() })
+        let shown = ask_each(gateways, async |gateway| self.shown_by(gateway).await).await;
+        Arc::new(Self { shown: shown.into_iter().flatten().collect(), ..self.clone() })
+    }
+
+    /// Adds the committee that this gateway shows, and fails if it shows none in time.
+    pub(crate) async fn hear(&mut self, gateway: &Client, patience: Duration) -> Result<()> {
+        let shown = until_unanimous(gateway, patience, async |it| self.shown_by(it).await, |_| ()).await?;
+        self.shown.extend(shown);
+        Ok(())
+    }
+
+    async fn shown_by(&self, gateway: &Client) -> Result<Incumbent> {
+        self.examine(gateway, None, |proof, root| Ok(proof.incumbent(root)?)).await
     }
 
     /// Fetches a proof, and judges it on another thread, so that a liar's long one holds up no other gateway's. It asks for

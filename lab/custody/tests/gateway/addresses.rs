@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use axum::{Json, Router, http::Uri};
 use bitcoin::{
@@ -9,13 +11,17 @@ use bitcoin::{
     address::NetworkUnchecked,
     secp256k1::{SECP256K1, Scalar},
 };
-use federation::{AddressNumber, Amount, Key, State};
-use gateway::api::{AccountName, AddressQuery, DepositQuery, Recipient, SignedRequest};
+use federation::{
+    AddressNumber, Amount, Key, Sequence, State,
+    proof::Proof,
+    sheets::{Contents, Fate, Header, Mark, Outline, Page},
+};
+use gateway::api::{AccountName, AddressQuery, DepositQuery, EncodedProof, Recipient, SignedRequest};
 use harness::{Options, Rotation};
 use miniscript::{Descriptor, descriptor::checksum::desc_checksum};
 use serde_json::{Value, json};
 
-use crate::{bank::*, liars::Depositor};
+use crate::{bank::*, liars::Depositor, proofs::Founders};
 
 const NEWCOMER: u64 = 1_000_000;
 
@@ -69,6 +75,31 @@ async fn liar(
     };
     tokio::spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
     Ok(url)
+}
+
+/// Has the founders' keys, and proves with them that address 2 is this owner's. It shows no committee.
+async fn forger(bank: &Bank, owner: Key) -> Result<String> {
+    let first =
+        eventually("address 1", async || bank.gateways[0].address(AddressNumber(1)).await.ok()?).await?;
+    let request = first.request.unwrap().request(&owner);
+    let (mark, fate) = (Mark::new(&request.account, request.id), Fate::Accepted(Sequence(2), Amount::ZERO));
+    let decided = vec![(mark, request.message(bank.recorder.state().id()), fate)];
+    let page: Page = postcard::from_bytes(&postcard::to_allocvec(&(decided, [0_u8; 3]))?)?;
+    let contents = Contents { outline: Outline::of(&[(Mark::default(), page.clone())]), page };
+    let founders = Arc::new(Founders::steal(bank));
+    let lie = move |path: &str, answer: &mut Value| {
+        if path.starts_with("/v1/addresses/") {
+            *answer = json!(first);
+        } else if path == "/v1/proof" {
+            answer["proof"] = json!("");
+        } else if let Ok(model) = serde_json::from_value::<EncodedProof>(answer.clone()) {
+            let proof = Proof::from_bytes(&model.proof).unwrap();
+            let newest = Header { contents: contents.outline.hash(), ..proof.newest.clone() };
+            let forged = Proof { newest, path: Vec::new(), contents: Some(contents.clone()), ..proof };
+            *answer = json!(EncodedProof { proof: founders.sign(forged), ..model });
+        }
+    };
+    liar(&bank.devnet.manifest().gateways[0], lie).await
 }
 
 /// K + n·G, by another library than the product's.
@@ -132,6 +163,20 @@ async fn no_gateway_changes_a_numbered_address_even_once_all_who_saw_it_opened_h
     assert_eq!(Machine::new(&bank)?.is_told_to_pay(&deposit(1), &other_address).await, ours);
     let denier = says(json!({"account": thief.0})).await?;
     assert_eq!(Machine::new(&bank)?.is_told_to_pay(&deposit(1), &format!("{denier},{honest}")).await, ours);
+
+    // The founders' keys can prove that lie, but not against a gateway that denies it, even if that shows no committee.
+    let forger = forger(&bank, owner.0).await?;
+    let shows_none = liar(honest, |path, answer| {
+        if path == "/v1/proof" {
+            answer["proof"] = json!("");
+        }
+    });
+    let both = format!("{forger},{}", shows_none.await?);
+    let (fooled, warned) = (Machine::new(&bank)?, Machine::new(&bank)?);
+    let trust = operator::trust::Trust::load(&fooled.0.folder.path().join("genesis.toml"))?;
+    let alone = gateway::Client::new([forger]);
+    operator::ownership::check(&alone, Some(&trust), owner.0, AddressNumber(2), harness::PATIENCE).await?;
+    warned.fails(&deposit(2), &both, "not known to be this account's").await;
 
     // This is how a gateway answers that has started from a later bookmark.
     let young = says(json!({"request": null})).await?;

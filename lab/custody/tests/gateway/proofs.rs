@@ -81,7 +81,7 @@ struct Liar {
     new: OnceLock<EncodedProof>,
     /// What the gateway that is cut off has of a request.
     kept: OnceLock<EncodedProof>,
-    founders: (Digest, Vec<Secret>),
+    founders: Founders,
 }
 
 impl Liar {
@@ -101,16 +101,33 @@ impl Liar {
         if lie == Lie::OldKeysAndStrictTerms {
             newest.active = proof.newest.active;
         }
-        let report = Report { sheet: newest.hash().0.first_chunk().copied(), ..proof.reports[0].1.clone() };
+        let forged = Proof { newest, contents: Some(Contents { outline, page }), ..proof };
+        EncodedProof { proof: self.founders.sign(forged), ..model }
+    }
+}
+
+/// The federation's id, and a threshold of the founders' identity keys.
+pub struct Founders(Digest, [Secret; 3]);
+
+impl Founders {
+    pub fn steal(bank: &Bank) -> Self {
+        let unlock = |name| {
+            let folder = bank.devnet.dir().join(name);
+            SignerKeys::unlock(folder.join("node.key"), Some(&folder.join("passphrase"))).unwrap().identity
+        };
+        Self(*bank.recorder.state().id(), ["s1", "s2", "s3"].map(unlock))
+    }
+
+    /// The proof, with their reports for its newest sheet.
+    pub fn sign(&self, proof: Proof) -> Vec<u8> {
+        let report =
+            Report { sheet: proof.newest.hash().0.first_chunk().copied(), ..proof.reports[0].1.clone() };
         let sign = |founder| {
-            let entry =
-                Statement::Report(report.clone()).seal_on(&self.founders.0, &Default::default(), founder);
+            let entry = Statement::Report(report.clone()).seal_on(&self.0, &Default::default(), founder);
             let seal = postcard::from_bytes(&[&entry[1..33], &[64], &entry[33..97], &[0]].concat()).unwrap();
             Arc::new((seal, report.clone()))
         };
-        let (reports, contents) =
-            (self.founders.1.iter().map(sign).collect(), Some(Contents { outline, page }));
-        EncodedProof { proof: Proof { reports, newest, contents, ..proof }.to_bytes(), ..model }
+        Proof { reports: self.1.iter().map(sign).collect(), ..proof }.to_bytes()
     }
 }
 
@@ -249,11 +266,7 @@ async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_g
     let (honest, accepted, own) = (bank.gateways[0].clone(), bank.request(0, 10_000), depositors.account(2));
     assert_eq!(verdict(&bank.ask(0, &accepted).await), "200");
     let own = (own, bank.recorder.state().address(&own).to_string());
-    let unlock = |name| {
-        let folder = bank.devnet.dir().join(name);
-        SignerKeys::unlock(folder.join("node.key"), Some(&folder.join("passphrase"))).unwrap().identity
-    };
-    let founders = (*bank.recorder.state().id(), ["s1", "s2", "s3"].map(unlock).into());
+    let founders = Founders::steal(&bank);
     let (old, new, kept) = Default::default();
     let liar = Arc::new(Liar { honest, own, accepted, old, new, kept, founders });
     let routes = Router::new()
