@@ -22,10 +22,7 @@ use gateway::{
 use serde::{Deserialize, Serialize};
 
 use crate::canvass::{ask_each, unanimous, unopposed};
-use crate::{
-    files, proven,
-    trust::{Trust, Weight},
-};
+use crate::{files, proven, trust::Trust};
 
 #[derive(Serialize, Deserialize)]
 struct Remembered {
