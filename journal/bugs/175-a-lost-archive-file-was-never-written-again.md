@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** a second reader of entry 62.
+**Found by:** a second reader of [entry 62](../62-bounded-disks.md).
 
 **How it showed.** A file rotted after it was archived. The replica refused to prune, and its operator moved the file away, as the runbook says. Until its next start the replica then pruned nothing, so its disk would fill.
 It also went on telling signers and gateways that the volume was archived, which lets them drop their copies.

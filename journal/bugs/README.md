@@ -149,6 +149,8 @@ The costs here are summaries, and most have not been measured.
 | 170 | [A draft held a stop that others could not check](170-a-stop-that-only-an-archive-proves.md) | fixed | If the quorum needs such a member, it must use `--join`. |
 | 171 | [Old stops could make a cut take hours](171-old-stops-made-a-cut-take-hours.md) | fixed | None. |
 | 172 | [A node could keep a snapshot of the dropped branch](172-a-dropped-snapshot-was-kept.md) | fixed | None. |
+| 174 | [A forged proof of an address's owner outweighed an honest gateway's denial](174-a-forged-owner-outweighed-a-denial.md) | fixed | A gateway that denies the owner and shows no committee leaves a depositor without that address. |
+| 175 | [A replica never wrote a lost file of its archive again](175-a-lost-archive-file-was-never-written-again.md) | fixed | None. |
 
 ## What the fixes cost together
 
