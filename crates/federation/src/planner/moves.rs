@@ -35,8 +35,7 @@ impl State {
 
     /// The least that a held coin must be worth to be moved, now or once fees are back to their usual level.
     pub fn least_worth_moving(&self) -> Amount {
-        let usual = self.planner.patience.usual_rate().map(|it| self.params.clamp(it + FeeRate::per_vb(1)));
-        least_to_move(usual.into_iter().fold(self.sweep_fee_rate(), FeeRate::min))
+        least_to_move(self.usual_sweep_fee_rate())
     }
 
     /// Looks at the largest held coins. P1: a held coin leaves its record here, once.

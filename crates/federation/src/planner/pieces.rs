@@ -46,6 +46,11 @@ pub(super) struct Bounds {
 }
 
 impl Bounds {
+    /// The same, but the reserve keeps this much more.
+    pub(super) fn leaving(self, kept: Amount) -> Self {
+        Self { budget: self.budget.checked_sub(kept).unwrap_or_default(), ..self }
+    }
+
     pub(super) fn is_valuable(&self, coin: &Coin) -> bool {
         coin.amount > self.fee_rate.of(Size::INPUT_VBYTES) * VALUABLE_FEES
     }

@@ -93,9 +93,8 @@ impl State {
         let is_hurried = work != Work::Thin
             && self.lacks_liquidity()
             && pool.value() >= self.planner.vault_value / HELPFUL_PARTS;
-        let is_time = is_hurried
-            || self.is_time_for(self.planner.patience.due_since(work)?)
-                && !self.awaits_an_affordable_rate(pool);
+        let is_time =
+            self.is_time_for(self.planner.patience.due_since(work)?) && !self.awaits_an_affordable_rate(pool);
 
         // A key that cannot sign takes nothing from payouts, and its flights must hold up no other key's.
         let loads = || self.vault.loads().filter(|(it, _)| it.signer == signer || self.can_sign(it.signer));
@@ -113,17 +112,19 @@ impl State {
         let bounds = self.bounds(if self.can_sign(signer) { spare } else { Amount::MAX_MONEY });
         let is_alone = ahead().next().is_none();
 
-        let Cut { inputs, outputs } = match work {
-            Work::Sweep(_) => self.choose_sweep(pool, bounds, is_time, is_alone)?,
-            _ if !is_time => return None,
+        let choose = |bounds: Bounds, is_time: bool| match work {
+            Work::Sweep(_) => self.choose_sweep(pool, bounds, is_time, is_alone),
+            _ if !is_time => None,
             Work::Shape => {
-                within_or_beyond(bounds, is_alone && self.may_borrow_all(), |it| self.choose_shape(pool, it))?
+                within_or_beyond(bounds, is_alone && self.may_borrow_all(), |it| self.choose_shape(pool, it))
             }
             Work::Thin => {
                 let paying = pool.smallest_from(bounds.fee_rate.of(Size::INPUT_VBYTES) + Amount::ONE_SAT);
-                cut(paying.take_while(|coin| coin.amount < bounds.piece / 2), bounds).filter(Cut::is_merge)?
+                cut(paying.take_while(|coin| coin.amount < bounds.piece / 2), bounds).filter(Cut::is_merge)
             }
         };
+        let hurried = (is_hurried && !is_time).then(|| choose(self.in_a_hurry(bounds), true));
+        let Cut { inputs, outputs } = hurried.flatten().or_else(|| choose(bounds, is_time))?;
         let purpose = match work {
             Work::Sweep(_) => Purpose::Sweep,
             _ if outputs.len() > inputs.len() => Purpose::Split,
@@ -142,8 +143,20 @@ impl State {
 
     /// Splits and moves add coins, so they leave the reserve what a handover would cost at today's rate.
     pub(super) fn beside_a_handover(&self, bounds: Bounds) -> Bounds {
-        let budget = bounds.budget.checked_sub(self.sweep_cost_at(bounds.fee_rate)).unwrap_or_default();
-        Bounds { budget, ..bounds }
+        bounds.leaving(self.sweep_cost_at(bounds.fee_rate))
+    }
+
+    /// Any large account can make requests lack coins, at no cost. So above the usual rate, work that goes only for that
+    /// reason leaves the reserve what a handover would cost once fees are back.
+    fn in_a_hurry(&self, bounds: Bounds) -> Bounds {
+        let usual = self.usual_sweep_fee_rate();
+        if usual < bounds.fee_rate { bounds.leaving(self.sweep_cost_at(usual)) } else { bounds }
+    }
+
+    /// The rate of reshapes at the median of the remembered rates, or today's if that is less.
+    pub(super) fn usual_sweep_fee_rate(&self) -> FeeRate {
+        let usual = self.planner.patience.usual_rate().map(|it| self.params.clamp(it + FeeRate::per_vb(1)));
+        usual.into_iter().fold(self.sweep_fee_rate(), FeeRate::min)
     }
 
     /// An old key's coins that are out of shape, and then its pieces. So what stays free meanwhile suits payouts, and is

@@ -1,8 +1,10 @@
 //! Which committees confirm a block, and when the old one is relieved.
 
+use std::sync::Arc;
+
 use federation::{
-    Amendment, Epoch, Genesis, Position, Rules, State, Statement, accounts::Accounts, genesis::Charter,
-    governance::Action,
+    Amendment, Committee, Epoch, Genesis, Position, Rules, State, Statement, accounts::Accounts,
+    genesis::Charter, governance::Action,
 };
 
 use crate::world::World;
@@ -18,6 +20,12 @@ impl World {
         self.state.confirmers().map(|committee| committee.members.len()).collect()
     }
 
+    fn vote_of_founders(&mut self, action: Action) {
+        let motion = self.motion(action);
+        (0..4).for_each(|founder| self.custodian_says(founder, Statement::Propose(motion.clone())));
+        self.step();
+    }
+
     fn may_sign_at_once(&self, epoch: u64) -> Vec<usize> {
         let may_sign = self.state.confirms_by_signing(Epoch(epoch), self.state.term());
         (0..self.members.len()).filter(|member| may_sign(&self.members[*member].card.identity)).collect()
@@ -28,6 +36,23 @@ impl World {
 fn the_founders_confirm_before_they_have_a_key() {
     let world = World::at_genesis(Default::default(), 0);
     assert_eq!((world.confirming_sizes(), world.state.confirmed_by_reports()), (vec![4], Position(0)));
+}
+
+/// Only an epoch's committee is ever relieved, so the founders must stay until they have one.
+#[test]
+fn no_vote_replaces_the_founders_before_they_have_a_key() {
+    let mut world = World::unfounded(Default::default(), 0);
+    let founders = Arc::clone(&world.state.newest_ceremony().committee);
+    let others = Committee::new(world.members[4..9].iter().map(|it| it.card.clone()).collect(), None, None);
+    let amend = Action::Amend(Amendment { committee: Some(others.into()), ..world.state.amendment() }.into());
+    for action in [Action::Abort, amend.clone()] {
+        world.vote_of_founders(action);
+    }
+    assert!(world.state.confirmers().eq([&founders]) && world.state.volumes().count() == 1);
+
+    world.finish_ceremony();
+    world.vote_of_founders(amend);
+    assert_eq!(world.state.volumes().count(), 2, "with a key, the same vote is carried");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use bitcoin::Amount;
 use federation::{
-    Amendment, Epoch, Event, FeeRate, Params, Planned, Purpose, governance::Action, settlement::Memo,
+    Amendment, Epoch, Event, FeeRate, Params, Planned, Purpose, Request, governance::Action, settlement::Memo,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -198,6 +198,42 @@ fn a_request_that_lacks_coins_hurries_the_merges_that_can_help_it() {
     assert!(matches!(world.withdraw(50 * BTC), Event::Deferred { .. }));
     world.advance(30);
     assert!(matches!(world.withdraw(45 * BTC), Event::Accepted { .. }));
+}
+
+/// The reserve holds ten handovers in the calm, and a tenth of one in the spike. No request is accepted, so they cost
+/// their account nothing.
+#[test]
+fn requests_that_lack_coins_in_a_spike_leave_the_reserve_a_handover() {
+    for is_handing_over in [true, false] {
+        let params = Params { fee_cover_percent: 125, pool_coins: 20, ..Params::default() };
+        let params =
+            Params { min_deposit: params.least_min_deposit(), sweep_patience_blocks: PATIENCE, ..params };
+        let reserve = params.reserve_floor.to_sat() + 5_000_000;
+        let mut world = World::unfounded(params, 40 * BTC - reserve);
+        world.finish_ceremony();
+        world.advance(300);
+        world.market = SPIKE;
+        world.pay(&world.address(0), &[1_000_000; 4_000], Some(Memo::Reserve));
+        world.advance(8);
+        if is_handing_over {
+            world.rotate(4..8);
+        }
+        world.advance(1);
+        assert_eq!(reshapes(&world).count(), 0, "the work waits");
+        for _ in 0..10 {
+            let request = Request { max_fee: Some(sats(100_000)), ..world.request(39 * BTC) };
+            assert!(!matches!(world.ask(&request), Some(Event::Accepted { .. })));
+            world.advance(1);
+        }
+        assert!(reshapes(&world).count() > 0, "what the reserve can spare is still spent on requests");
+
+        world.market = FeeRate::per_vb(1);
+        if !is_handing_over {
+            world.rotate(4..8);
+        }
+        world.advance(2 * PATIENCE);
+        assert!(world.is_retired(0), "{} coins stay, with {}", coins(&world, 0).len(), world.state.reserve());
+    }
 }
 
 #[test]
