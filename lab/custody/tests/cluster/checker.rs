@@ -196,6 +196,17 @@ const LIES_WITH_PRICES: &[Lie] = &[
         Event::DepositCredited { deposit } => Some(deposit.fee = Amount::from_sat(58 * 49)),
         _ => None,
     })),
+    (Promise::P3, "is charged", |history| change(history, |event| match event {
+        Event::DepositCredited { deposit } => Some(deposit.fee += deposit.amount / 50),
+        _ => None,
+    })),
+    (Promise::P4, "is asked for", |history| change(history, |event| match event {
+        Event::Accepted { request, .. } => {
+            let (request, reason) = (request.clone(), federation::withdrawals::Refusal::FeeTooLow);
+            Some(*event = Event::Refused { request, reason, price: Some(Amount::ONE_BTC) })
+        }
+        _ => None,
+    })),
     (Promise::P4, "is charged", |history| change(history, |event| match event {
         Event::Accepted { fee, .. } => Some(*fee -= SAT),
         _ => None,
@@ -383,7 +394,10 @@ async fn record_parts_and_a_rise() -> Result<History> {
     withdraw(Amount::from_int_btc(100)).await;
     devnet.ledger().mining(0).await?;
     withdraw(Amount::from_sat(100_000)).await;
-    recorder.wait_for("the last payout", |state| state.batched().next().is_none()).await?;
+    // The recorder may lag the gateway, and a payout that is planned after the rise needs no sponsor.
+    let is_planned =
+        |state: &federation::State| state.next_sequence().0 == 3 && state.batched().next().is_none();
+    recorder.wait_for("the last payout", is_planned).await?;
     devnet.ledger().fee_market(40.0, 1.0).await?;
     devnet.ledger().mining(250).await?;
     recorder.finish().await

@@ -1,7 +1,7 @@
 //! What users are charged, by the arithmetic of `docs/protocol.md`, and that young credit stays in its account.
 //!
 //! The market's rate is a median of what members have reported, so it lies between the least and the most that any has.
-//! While they all report the same, that leaves a price no room.
+//! While they all report the same, that leaves room only for a withdrawal's further inputs and a deposit's pieces.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -19,6 +19,10 @@ const PAYOUT_VBYTES: u64 = 124;
 const HOOK: Amount = Amount::from_sat(240);
 /// A withdrawal pays for at most one further input for each such amount.
 const AMOUNT_PER_INPUT: u64 = 1_000_000;
+/// What a piece takes to make and to spend, and the least that it holds.
+const PIECE_VBYTES: u64 = 43 + INPUT_VBYTES;
+const LEAST_PIECE: u64 = 100_000;
+const MAX_PARTS: u64 = 10;
 
 /// The least and the most that a payout's fee rate can have been.
 #[derive(Clone, Copy)]
@@ -68,7 +72,7 @@ fn cover(params: &Params, ledger_fee: Amount) -> Amount {
 }
 
 pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
-    let mut prepaid = HashMap::new();
+    let (mut prepaid, mut debited) = (HashMap::new(), 0u64);
     let wrong = events(history, terms).filter_map(|(params, Rates(least, most), event)| {
         let (deposit, paid) = match event {
             Event::DepositCredited { deposit } => (deposit, None),
@@ -83,10 +87,20 @@ pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
             Event::DepositReleased { deposit, .. } => {
                 (deposit, prepaid.remove(&deposit.outpoint).filter(|fee| *fee > Amount::ZERO))
             }
+            Event::Accepted { request, fee, .. }
+            | Event::Transferred { request, fee, .. }
+            | Event::AddressOpened { request, fee, .. } => {
+                debited = debited.saturating_add(request.amount.to_sat()).saturating_add(fee.to_sat());
+                return None;
+            }
             _ => return None,
         };
         let &Deposit { outpoint, amount, fee, .. } = deposit;
-        let [least, most] = [(least, Amount::ZERO), (most, amount / 20)].map(|(rate, pieces)| {
+        // The vault holds no less than the deposit, or than what is left of the opening balances.
+        let vault = history.opening.total().to_sat().saturating_sub(debited).max(amount.to_sat());
+        let piece = (vault / params.pool_coins).max(LEAST_PIECE);
+        let pieces = most.of(amount.to_sat() * PIECE_VBYTES / piece).min(amount / 20);
+        let [least, most] = [(least, Amount::ZERO), (most, pieces)].map(|(rate, pieces)| {
             let input = rate.max(params.max_fee_rate / 10).of(INPUT_VBYTES);
             paid.unwrap_or(cover(params, input + pieces).min(amount))
         });
@@ -135,10 +149,18 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
                     found.push(format!("withdrawal {sequence} is charged {fee}, not {least} to {most}"));
                 }
             }
-            Event::Refused { request, price: Some(price), .. }
-                if *price <= request.max_fee.unwrap_or(params.withdrawal_fee) =>
-            {
-                found.push(format!("request {} is refused for a price that it has allowed", request.id));
+            Event::Refused { request, price: Some(asked), .. } => {
+                if *asked <= request.max_fee.unwrap_or(params.withdrawal_fee) {
+                    found.push(format!("request {} is refused for a price that it has allowed", request.id));
+                }
+                // A transfer of any amount may pay for one further input.
+                let full = params.max_inputs() as u64;
+                let inputs = (request.amount.to_sat() / AMOUNT_PER_INPUT).clamp(1, MAX_PARTS * full - 1);
+                let most = price(params, most, request, inputs / full + 1, inputs);
+                if *asked > most {
+                    found
+                        .push(format!("request {} is asked for {asked}, and not {most} at most", request.id));
+                }
             }
             _ => {}
         }
