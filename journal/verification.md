@@ -213,7 +213,7 @@ No real process was run for this. The new tests are in `rises.rs`, unless anothe
 | Sweeps of small coins borrowed all that may be borrowed, were overtaken, and waited for cheap fees. A coin of 10 BTC stayed under the old key meanwhile, for up to the whole patience | A sponsor may raise them at once while that key has a valuable coin free, and none on its way |
 | A depositor paid for a giant's pieces in the calm, and withdrew a little in a spike. The payout cut its change up at that day's bid, which cost the reserve 0.04 BTC, and could be repeated with each spike | Above the usual rate, a payout cuts its change only if the vault is out of shape |
 | Without seasoning, `abandon` passed no stranded payout, and their epoch never retired. The conversion also forgot what rules 2 had forsaken, so that retirements waited for it again | Both are back, as one derived flag on a flight. No committed state of rules 2 has a forsaken flight, so that half of the fix is untested |
-| **Left.** An account that makes requests lack coins still ends all waiting, and so can spend a thin reserve in a spike | It needs a balance beyond what the free coins can pay. Withdrawals come first |
+| An account that makes requests lack coins still ended all waiting, and so could spend a thin reserve in a spike | Left at first, and since fixed: [bug 193](bugs/193-a-lack-of-coins-spent-the-reserve.md) |
 
 By reading, nothing was found in the sums of prices, batches and parts, in the reserve's bounds, in `disburse`, in the memos or in the derived index.
 After the fixes, the random histories passed on seeds 5000 to 5299, and so did 1,241 of CI's runs of the simulator and the tests of `bench vault`. The benchmark's year was not run again.
@@ -672,7 +672,7 @@ In one trial a lone replica that was wiped in its second volume got both volumes
 
 - A batch of a signer's records that has rotted is not fetched again. To find one means reading two volumes at every start, beside the syncs that every payout waits for. It counts as that member's lost disk for those blocks.
 - An export holds certified blocks, as evidence must. The audit says how far they are confirmed, in `confirmed_to`, but passes or fails on all of them.
-- Before the first key, an amendment can replace the founders, and nobody waits for their relief. Requests are deferred until there is a key.
+- Before the first key, an amendment can replace the founders, and nobody waits for their relief. This [was mistaken](#the-fees-of-rules-3-read-a-third-time).
 - A gateway that is killed between indexing a volume's last blocks and handing over to the next release can repeat a decision from them, unconfirmed, while it replays. To be wrong, that takes a fork at the amendment. This has since been fixed: [bug 145](bugs/145-an-unconfirmed-decision-was-repeated.md).
 - Once a volume has forked, anyone with the losing branch can give it to an emptied replica.
 - A lying relay can delay answers and waste a signer's uplink. SECURITY.md now says so.
@@ -751,3 +751,25 @@ These are **left**, and were seen only by reading:
 - A vote to pause that came after the last block kept is dropped with its block. The runbook now says so.
 - If a fuller file of the same cut is installed under a running node, that node can read no blocks from it until it restarts.
 - A signer that fetches the end of a cut volume from an old replica may store a few dropped blocks, for their certificate. If it then loses every snapshot since the cut, it needs an empty folder.
+
+## The fees of rules 3, read a third time
+
+A reader who wrote none of them read the planner, prices, the reserve and `disburse`, the signer's turns, and the sponsor's step, wallet and statement, and where they meet numbered addresses, cuts and the idle log.
+
+| Earlier find | Verdict |
+|---|---|
+| A lack of coins spends a thin reserve in a spike | Real, and fixed: [bug 193](bugs/193-a-lack-of-coins-spent-the-reserve.md). It was shown on the state machine, and not on real processes |
+| An amendment replaces the founders before the first key | Not real. Until then nobody is a custodian, a ceremony always runs, and a cut is refused. `no_vote_replaces_the_founders_before_they_have_a_key` passed at once |
+
+| Check | Verdict |
+|---|---|
+| `check/prices.rs` | **Too loose in two places.** It allowed any deposit a fee of a twentieth of its value, and a refusal any price above the offer. Both are now bounded, each with a falsification. The first bound took the deposit for the whole vault, and its falsification passed unnoticed. Its range of rates still only widens, and counts liars' reports, so after a spike it holds prices only loosely |
+| `planted-bugs.patch` | It applies without fuzz, and each bug does what its name says. One line is on for all of them: it keeps `available` from underflowing, and changes nothing else. No run shows that the patched build passes with no bug on, and no bug is planted in parts, `disburse` or the waiting for cheap fees. It was read, and not played |
+| `with_prices_parts_and_a_sponsor_each_lie_is_caught_too` | It **failed** in one run of five, since the sponsor had made no child, though all was paid. It raised fees once its recorder showed no batch, which also holds before the recorder has seen the request. We infer that the payout was then planned at the new rate. It now waits for that withdrawal too |
+
+Nobody else has checked these changes to the checker and its test. After the fix, the state machine's tests, those of `bench vault` and 700 simulator seeds in seven profiles passed. The run with 500,000 coins and a reserve of 1% was not repeated.
+
+These are **left**, all from reading:
+
+- In an idle federation silence counts for a twentieth. So if a whole old committee goes unnoticed while its small coins wait for cheap fees, a payout can be given its coins for five minutes, and not 15 s. It then holds up later ones until it is passed.
+- The last part of a withdrawal can be as small as 330 sat. If it pays one of our own numbered addresses, it is below `min_deposit`, and is not credited without a vote.
