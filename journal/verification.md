@@ -773,3 +773,33 @@ These are **left**, all from reading:
 
 - In an idle federation silence counts for a twentieth. So if a whole old committee goes unnoticed while its small coins wait for cheap fees, a payout can be given its coins for five minutes, and not 15 s. It then holds up later ones until it is passed.
 - The last part of a withdrawal can be as small as 330 sat. If it pays one of our own numbered addresses, it is below `min_deposit`, and is not credited without a vote.
+
+## Resting, pruning, pages, statements and short proofs, read again
+
+A reader who wrote none of it read entries 60 to 63 against the code, but for dust and late deposits. The upgrade of pages was only read, and the measurements were not repeated. It found and fixed bugs
+[174](bugs/174-a-forged-owner-outweighed-a-denial.md) and [175](bugs/175-a-lost-archive-file-was-never-written-again.md). These runs of real processes, once each and with no load, showed no fault:
+
+- 140 ends by size, and then a wiped replica, signer and gateway, and an audit;
+- pruning replicas and a pruning gateway through a handover, a dead replica and signer, and a kill of all replicas and members, after which two came back wiped;
+- an end by size in a resting log with a dead replica, and a kill of all replicas at rest;
+- a paused signer and a paused ledger while members reported seldom, which each raised an alarm;
+- 26 bad or extreme queries for statements, search, addresses and proofs.
+
+| Changed test | Verdict |
+|---|---|
+| the signer's last two volumes | Stricter: the volume must stay until it is archived, and then go |
+| the simulator's pace, and uptime in both Python checkers | They follow the rule. The checkers leave out the early report, which only a slow ledger has |
+| the checker of amendments | As strict on motions. It believes any end by size, so only `federation/volume_size.rs` checks where those fall |
+| the checker of the outflow limit, and chaos's count of amendments (not listed in entry 62) | As strict: they pass over ends by size, which change no parameter |
+| the recorder's excuse for a missing past | Unchanged without a `disk_limit_mb`. With one, it believes the gateway's `history_after`, so only `gateway/pruning.rs` checks that it pruned no more than it may |
+| `lab/outside`'s `withdrawals.fitting` and `reads.shape` | Each still allows one exact answer, which is that of entry 51 |
+| its `transactions.form` and `turns` | As strict: each input verifies under its own key, and all are of one epoch |
+| the example bridge's check, and `gateway/bookmark.rs` | They only gained checks |
+
+These are **left**, from reading:
+
+- A gateway keeps the whole sheet of each opening for ever. With an opening every five seconds, that is about 100 bytes of every request, so it outgrows any limit in the end. It then raises its alarm.
+- A node's snapshots share their pages. If one page rots and no source answers at the next start, the node deletes them all, and then needs what a wiped one does.
+- A signer that was away until its anchor's volume was pruned needs that volume's file, and no bookmark will do.
+- If all but f replicas are replaced after pruning, the new ones archive nothing until they are given the old files.
+- Where no replica archives, every signer sets `node_disk_unbounded` from the third volume on. A replica holds two files open for each volume that it keeps.
