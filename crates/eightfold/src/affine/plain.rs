@@ -3,7 +3,7 @@
 use std::{array::from_fn, hint::black_box};
 
 use super::field::{FOLD, Words};
-use crate::generator::ENTRIES;
+use super::secret::{Columns, ENTRIES};
 
 /// `a·b` modulo p.
 #[cfg_attr(target_arch = "x86_64", cold, inline(never))]
@@ -42,13 +42,14 @@ pub fn difference(a: Words, b: Words) -> Words {
     subtract(words, fold_if(borrow)).0
 }
 
-/// `row[index]`, having read the whole row. `black_box` hides that only one mask is set, or the compiler might branch.
-pub fn choose(row: &[[Words; 2]; ENTRIES], index: u64) -> [Words; 2] {
-    let masks: [u64; ENTRIES] = from_fn(|i| u64::from(i as u64 == index).wrapping_neg());
-    let mut chosen = [[0; 4]; 2];
-    for (entry, mask) in row.iter().zip(black_box(&masks)) {
-        for (chosen, word) in chosen.as_flattened_mut().iter_mut().zip(entry.as_flattened()) {
-            *chosen |= word & mask;
+/// The entries of each column at eight indices. It reads every entry.
+pub fn choose(columns: &Columns, indices: [u32; 8]) -> [[u32; 8]; 16] {
+    let mut chosen = [[0; 8]; 16];
+    for (slot, index) in indices.into_iter().enumerate() {
+        // `black_box` hides that only one mask is set, or the compiler might branch.
+        let masks: [u32; ENTRIES] = black_box(from_fn(|i| u32::from(i as u32 == index).wrapping_neg()));
+        for (chosen, column) in chosen.iter_mut().zip(columns) {
+            chosen[slot] = column.iter().zip(&masks).fold(0, |sum, (entry, mask)| sum | entry & mask);
         }
     }
     chosen

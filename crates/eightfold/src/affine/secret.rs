@@ -2,25 +2,24 @@
 
 use std::{array::from_fn, hint::black_box, iter::zip, sync::LazyLock};
 
-use k256::{ProjectivePoint, Scalar};
+use k256::{AffinePoint, ProjectivePoint, Scalar};
 use zeroize::Zeroizing;
 
-use super::{Field, Finite, Pair, add_pairs, field::Words, steps};
-use crate::generator::{self, ENTRIES, WIDTH};
-use crate::{Xy, random_scalar, wipe_stack};
+use super::{Field, Finite, Pair, add_pairs, steps};
+use crate::{Xy, generator, random_scalar, wipe_stack};
 
-/// The words of x and y for each of a place's multiples.
+/// A digit is a byte, whose highest bit gives its sign.
+pub(super) const ENTRIES: usize = 128;
+
+/// A place's multiples, with one column for each 32 bits of x and then of y, lowest first.
+pub(super) type Columns = [[u32; ENTRIES]; 16];
+
 #[repr(align(64))]
-struct Row([[Words; 2]; ENTRIES]);
+struct Row(Columns);
 
-/// 88 kB.
-static TABLE: LazyLock<Vec<Row>> = LazyLock::new(|| {
-    let words = |point| {
-        let Finite { x, y } = Finite::new(&point).expect("the group's order is a large prime");
-        [x.0, y.0]
-    };
-    generator::rows().map(|row| Row(row.map(words))).collect()
-});
+/// 256 KiB. A call goes through it once, so only one row need stay in the cache.
+static TABLE: LazyLock<Vec<Row>> = LazyLock::new(|| generator::rows().map(Row::new).collect());
+static OFFSET: LazyLock<Scalar> = LazyLock::new(|| generator::offset(8));
 
 /// `k·G` for each secret `k`: in constant time, blinded, and wiped afterwards.
 ///
@@ -39,18 +38,20 @@ pub fn secrets_times_generator(secrets: &[&Scalar]) -> Zeroizing<Vec<Xy>> {
 fn compute(secrets: &[&Scalar]) -> Zeroizing<Vec<Xy>> {
     let b = random_scalar();
     let blind = Finite::new(&ProjectivePoint::mul_by_generator(&b).to_affine()).expect("b is random");
-    let number = |k: &&Scalar| generator::digits(**k - b - b);
-    let numbers = Zeroizing::new(Vec::from_iter(secrets.iter().map(number)));
+    let shift = *OFFSET - b - b;
+    let digits = |k: &&Scalar| <[u8; 32]>::from((shift + *k).to_bytes());
+    let numbers = Zeroizing::new(Vec::from_iter(secrets.iter().map(digits)));
 
     let count = secrets.len();
     let mut sums = Zeroizing::new(vec![Pair { point: blind, ..Pair::default() }; 2 * count]);
     for (step, rows) in TABLE.chunks(2).enumerate() {
         for (half, row) in rows.iter().enumerate() {
-            for (sum, number) in zip(&mut sums[half * count..], numbers.iter()) {
-                *sum = Pair::chord(sum.point, row.multiple(window(number, 2 * step + half)));
+            for (sums, numbers) in zip(sums[half * count..][..count].chunks_mut(8), numbers.chunks(8)) {
+                let byte = 31 - (2 * step + half);
+                row.pair_with(sums, from_fn(|slot| numbers.get(slot).map_or(0, |number| number[byte])));
             }
         }
-        add_pairs(&mut sums[..rows.len() * count], Field::inverse);
+        add_pairs(&mut sums, Field::inverse);
     }
     let (even, odd) = sums.split_at_mut(count);
     zip(&mut *even, odd).for_each(|(even, odd)| *even = Pair::chord(even.point, odd.point));
@@ -58,20 +59,27 @@ fn compute(secrets: &[&Scalar]) -> Zeroizing<Vec<Xy>> {
     Zeroizing::new(even.iter().map(|sum| sum.point.to_bytes()).collect())
 }
 
-/// A word whose lowest bits are those of this place.
-#[inline(always)]
-fn window(number: &[u64; 5], place: usize) -> u64 {
-    let (word, shift) = (place * WIDTH / 64, place * WIDTH % 64);
-    ((u128::from(number[word + 1]) << 64 | u128::from(number[word])) >> shift) as u64
-}
-
 impl Row {
-    /// The point that a window stands for. `black_box` hides that the mask has only two values, or the compiler might branch.
-    #[inline(always)]
-    fn multiple(&self, window: u64) -> Finite {
-        let is_negative = black_box((window >> (WIDTH - 1) & 1).wrapping_sub(1));
-        let [x, y] = steps::choose(&self.0, (window ^ is_negative) % ENTRIES as u64);
-        let minus_y = (-Field(y)).0;
-        Finite { x: Field(x), y: Field(from_fn(|i| y[i] ^ (is_negative & (y[i] ^ minus_y[i])))) }
+    fn new(multiples: [AffinePoint; ENTRIES]) -> Self {
+        let words = multiples.map(|point| {
+            let Finite { x, y } = Finite::new(&point).expect("the group's order is a large prime");
+            [x.0, y.0]
+        });
+        Self(from_fn(|column| words.map(|it| (it.as_flattened()[column / 2] >> (column % 2 * 32)) as u32)))
+    }
+
+    /// Pairs each of up to eight sums with the point that its digit stands for.
+    fn pair_with(&self, sums: &mut [Pair], digits: [u8; 8]) {
+        // All ones for a negative digit. `black_box` hides that it is otherwise zero, or the compiler might branch.
+        let signs = black_box(digits.map(|digit| u64::from(digit >> 7).wrapping_sub(1)));
+        let indices = from_fn(|slot| (u32::from(digits[slot]) ^ signs[slot] as u32) % ENTRIES as u32);
+        let chosen = steps::choose(&self.0, indices);
+        for (slot, sum) in zip(0..8, sums) {
+            let word = |i: usize| u64::from(chosen[2 * i][slot]) | u64::from(chosen[2 * i + 1][slot]) << 32;
+            let (x, y) = (Field(from_fn(word)), Field(from_fn(|i| word(4 + i))));
+            let minus_y = -y;
+            let y = Field(from_fn(|i| y.0[i] ^ (signs[slot] & (y.0[i] ^ minus_y.0[i]))));
+            *sum = Pair::chord(sum.point, Finite { x, y });
+        }
     }
 }

@@ -9,11 +9,14 @@ use k256::elliptic_curve::{Field, PrimeField};
 use super::field::{Mask, SLOTS, Vector, splat, transpose};
 use crate::{endomorphism, generator};
 
+/// The bits in a digit for the generator.
+pub const GENERATOR_WIDTH: usize = 6;
 /// The length of the number that stands for half a scalar, which takes 129 bits: a multiple of its windows' width.
 pub const HALF_BITS: usize = 132;
 
 /// What is added to a scalar before it is read as digits.
 struct Offsets {
+    whole: Scalar,
     /// Added to each half, to make it positive.
     half: Scalar,
     /// Added before splitting, to make up for `half` and for the digits.
@@ -23,6 +26,7 @@ struct Offsets {
 static OFFSETS: LazyLock<Offsets> = LazyLock::new(|| {
     let two_to = |exponent: usize| Scalar::from(2u64).pow_vartime([exponent as u64]);
     Offsets {
+        whole: generator::offset(GENERATOR_WIDTH),
         half: two_to(128),
         split: (two_to(HALF_BITS) - two_to(129) - Scalar::ONE) * (Scalar::ONE + endomorphism::lambda()),
     }
@@ -34,7 +38,7 @@ pub struct Digits([Vector; 5]);
 impl Digits {
     /// Digits for the generator's table.
     pub fn doubled(scalars: &[Scalar; SLOTS]) -> Self {
-        Self(transpose(scalars.map(generator::digits)))
+        Self(transpose(scalars.map(|scalar| generator::words(scalar + OFFSETS.whole))))
     }
 
     /// Digits in [`HALF_BITS`] bits that stand for k1 and k2, where `k1 + λ·k2` is each scalar.

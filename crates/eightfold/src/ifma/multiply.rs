@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use k256::{AffinePoint, Scalar, elliptic_curve::point::AffineCoordinates};
 
-use super::digits::{Digits, HALF_BITS};
+use super::digits::{Digits, GENERATOR_WIDTH, HALF_BITS};
 use super::field::{Element, SLOTS, splat};
 use super::point::{Affine, Projective};
 use crate::{endomorphism::BETA, generator};
@@ -32,7 +32,7 @@ static GENERATOR_TABLE: LazyLock<Vec<[Affine; 4]>> = LazyLock::new(|| {
 pub fn plus_times_generator(mut sum: Projective, k: &[Scalar; SLOTS]) -> Projective {
     let digits = Digits::doubled(k);
     for (place, [a, b, c, d]) in GENERATOR_TABLE.iter().enumerate() {
-        let (index, is_negative) = digits.at(place, generator::WIDTH);
+        let (index, is_negative) = digits.at(place, GENERATOR_WIDTH);
         let pick = |mut first: Element, second: Element| {
             for i in 0..5 {
                 first.0[i] = _mm512_permutex2var_epi64(first.0[i], index, second.0[i]);
