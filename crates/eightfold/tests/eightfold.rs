@@ -105,7 +105,7 @@ fn a_job_with_secrets_leaves_nothing_on_the_stack() {
 
     let (k, p) = (random(1), point(random(2)));
     let secrets = [&k; 200];
-    assert!(!leaves_bytes(&|| affine::secrets_times_generator(&secrets)));
+    assert!(!leaves_bytes(&|| affine::secrets_times_generator(&secrets).unwrap_or_default()));
     assert!(leaves_bytes(&|| vec![point(k)].into()), "the control is not wiped");
 
     let Some(processor) = Processor::detect() else { return };

@@ -46,7 +46,7 @@ impl Claim<'_> {
     pub fn prove(&self, secret: &SecretScalar, random: &[u8; 32]) -> Option<Proof> {
         let k = SecretScalar::new(
             Hasher::new("BIP0374/nonce")
-                .with(mask("BIP0374/aux", &secret.to_bytes(), random))
+                .with(mask(&Hasher::new("BIP0374/aux"), &secret.to_bytes(), random))
                 .with(self.a.compressed())
                 .with(self.c.compressed())
                 .with(self.message)

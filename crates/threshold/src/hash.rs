@@ -34,7 +34,7 @@ impl Hasher {
 }
 
 /// `secret` XOR the hash of `random`: how BIPs 374 and 445 hedge a nonce against a weak generator.
-pub(crate) fn mask(tag: &str, secret: &[u8; 32], random: &[u8; 32]) -> zeroize::Zeroizing<[u8; 32]> {
-    let pad = tagged_hash(tag, &[random]);
+pub(crate) fn mask(tagged: &Hasher, secret: &[u8; 32], random: &[u8; 32]) -> zeroize::Zeroizing<[u8; 32]> {
+    let pad = tagged.clone().with(random).finish();
     zeroize::Zeroizing::new(std::array::from_fn(|i| secret[i] ^ pad[i]))
 }

@@ -52,9 +52,9 @@ impl TweakedKey {
         SMALL.add_each(even, offsets).into_iter().zip(offsets).map(key).collect()
     }
 
-    /// The sign that shares take in a signature under this key's x-only form: `g · gacc`.
-    pub fn share_sign(&self) -> Scalar {
-        negate_if(self.negated != self.point.has_odd_y(), Scalar::ONE)
+    /// Whether shares are negated in a signature under this key's x-only form: `g · gacc = −1`.
+    pub fn negates_shares(&self) -> bool {
+        self.negated != self.point.has_odd_y()
     }
 
     /// The public part of the signing key, which the coordinator adds: `g · tacc`.

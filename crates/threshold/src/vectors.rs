@@ -126,7 +126,9 @@ fn bip341_tweaked_signing_keys() {
         let expected = |name: &str| array::<32>(text(&case["intermediary"][name]));
         let secret = SecretScalar::from_bytes(&array(text(&case["given"]["internalPrivkey"]))).unwrap();
         let key = TweakedKey::untweaked(secret.public().unwrap()).tweaked(&expected("tweak"), true).unwrap();
-        let tweaked = SecretScalar::new(key.share_sign() * secret.expose() + key.public_part());
+        let tweaked = SecretScalar::new(
+            crate::curve::negate_if(key.negates_shares(), *secret.expose()) + key.public_part(),
+        );
         assert_eq!(
             tweaked.expose(),
             Secret::from_bytes(&expected("tweakedPrivkey")).unwrap().scalar().expose()

@@ -5,13 +5,14 @@
 
 mod field;
 mod plain;
+#[cfg(target_arch = "x86_64")]
 mod secret;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
 pub use field::Field;
-use k256::{AffinePoint, elliptic_curve::point::AffineCoordinates};
-pub use secret::secrets_times_generator;
+use k256::{AffinePoint, Scalar, elliptic_curve::point::AffineCoordinates};
+use zeroize::Zeroizing;
 
 #[cfg(not(target_arch = "x86_64"))]
 use self::plain as steps;
@@ -118,4 +119,21 @@ pub fn add_pairs(pairs: &mut [Pair], invert: fn(Field) -> Field) {
     for Pair { point, rise: slope, run, .. } in pairs {
         point.y = slope.times(run) - point.y;
     }
+}
+
+/// `k·G` for each secret `k`: in constant time, blinded, and wiped afterwards. `None` on a processor without AVX2 and
+/// BMI2, since our checks of timing cover no other.
+///
+/// **No secret may be zero.** One that is spoils all results, which are then not on the curve.
+#[allow(unsafe_code, reason = "the instructions are chosen at run time")]
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+pub fn secrets_times_generator(secrets: &[&Scalar]) -> Option<Zeroizing<Vec<Xy>>> {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") {
+        // SAFETY: the processor has the feature that `compute` is compiled for.
+        let results = unsafe { secret::compute(secrets) };
+        crate::secrecy::wipe_stack();
+        return Some(results);
+    }
+    None
 }

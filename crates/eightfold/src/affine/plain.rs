@@ -1,9 +1,8 @@
-//! The three inner steps, for any processor. No value picks a branch or an address.
+//! Arithmetic on words, for any processor. Only [`reduced`] ever sees a secret.
 
-use std::{array::from_fn, hint::black_box};
+use std::hint::black_box;
 
 use super::field::{FOLD, Words};
-use super::secret::{Columns, ENTRIES};
 
 /// `a·b` modulo p.
 #[cfg_attr(target_arch = "x86_64", cold, inline(never))]
@@ -42,28 +41,16 @@ pub fn difference(a: Words, b: Words) -> Words {
     subtract(words, fold_if(borrow)).0
 }
 
-/// The entries of each column at eight indices. It reads every entry.
-pub fn choose(columns: &Columns, indices: [u32; 8]) -> [[u32; 8]; 16] {
-    let mut chosen = [[0; 8]; 16];
-    for (slot, index) in indices.into_iter().enumerate() {
-        // `black_box` hides that only one mask is set, or the compiler might branch.
-        let masks: [u32; ENTRIES] = black_box(from_fn(|i| u32::from(i as u32 == index).wrapping_neg()));
-        for (chosen, column) in chosen.iter_mut().zip(columns) {
-            chosen[slot] = column.iter().zip(&masks).fold(0, |sum, (entry, mask)| sum | entry & mask);
-        }
-    }
-    chosen
-}
-
-/// The form below p.
+/// The form below p. `black_box` hides that the mask has only two values, or the compiler might branch.
 pub fn reduced(words: Words) -> Words {
     let (_, is_p_or_more) = add(words, fold_if(true));
-    add(words, fold_if(is_p_or_more)).0
+    let mask = black_box(u64::from(is_p_or_more).wrapping_neg());
+    add(words, [FOLD & mask, 0, 0, 0]).0
 }
 
 #[inline(always)]
 fn fold_if(carry: bool) -> Words {
-    [FOLD & black_box(u64::from(carry).wrapping_neg()), 0, 0, 0]
+    [FOLD * u64::from(carry), 0, 0, 0]
 }
 
 #[inline(always)]

@@ -1,18 +1,18 @@
 //! Many secrets times the generator. All sums advance by one digit at a time, and share that step's inversion.
 
-use std::{array::from_fn, hint::black_box, iter::zip, sync::LazyLock};
+use std::{arch::x86_64::*, array::from_fn, hint::black_box, iter::zip, sync::LazyLock};
 
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use zeroize::Zeroizing;
 
-use super::{Field, Finite, Pair, add_pairs, steps};
-use crate::{Xy, generator, random_scalar, wipe_stack};
+use super::{Field, Finite, Pair, add_pairs};
+use crate::{Xy, generator, secrecy::random_scalar};
 
 /// A digit is a byte, whose highest bit gives its sign.
-pub(super) const ENTRIES: usize = 128;
+const ENTRIES: usize = 128;
 
 /// A place's multiples, with one column for each 32 bits of x and then of y, lowest first.
-pub(super) type Columns = [[u32; ENTRIES]; 16];
+type Columns = [[u32; ENTRIES]; 16];
 
 #[repr(align(64))]
 struct Row(Columns);
@@ -21,21 +21,13 @@ struct Row(Columns);
 static TABLE: LazyLock<Vec<Row>> = LazyLock::new(|| generator::rows().map(Row::new).collect());
 static OFFSET: LazyLock<Scalar> = LazyLock::new(|| generator::offset(8));
 
-/// `k·G` for each secret `k`: in constant time, blinded, and wiped afterwards.
-///
-/// **No secret may be zero.** One that is spoils all results, which are then not on the curve.
-pub fn secrets_times_generator(secrets: &[&Scalar]) -> Zeroizing<Vec<Xy>> {
-    let results = compute(secrets);
-    wipe_stack();
-    results
-}
-
 /// `(B + even places) + (B + odd places)` of `(k − 2b)·G`, for a random `B = b·G`. Two sums halve the steps.
 ///
 /// `B` makes every sum on the way random. So unless `k` is zero, two points that are added have the same x only by a
 /// negligible chance. It is never inlined, so that its stack is the one that `wipe_stack` gets next.
 #[inline(never)]
-fn compute(secrets: &[&Scalar]) -> Zeroizing<Vec<Xy>> {
+#[target_feature(enable = "avx2")]
+pub(super) fn compute(secrets: &[&Scalar]) -> Zeroizing<Vec<Xy>> {
     let b = random_scalar();
     let blind = Finite::new(&ProjectivePoint::mul_by_generator(&b).to_affine()).expect("b is random");
     let shift = *OFFSET - b - b;
@@ -69,11 +61,12 @@ impl Row {
     }
 
     /// Pairs each of up to eight sums with the point that its digit stands for.
+    #[target_feature(enable = "avx2")]
     fn pair_with(&self, sums: &mut [Pair], digits: [u8; 8]) {
         // All ones for a negative digit. `black_box` hides that it is otherwise zero, or the compiler might branch.
         let signs = black_box(digits.map(|digit| u64::from(digit >> 7).wrapping_sub(1)));
         let indices = from_fn(|slot| (u32::from(digits[slot]) ^ signs[slot] as u32) % ENTRIES as u32);
-        let chosen = steps::choose(&self.0, indices);
+        let chosen = choose(&self.0, bytemuck::cast::<[u32; 8], _>(indices));
         for (slot, sum) in zip(0..8, sums) {
             let word = |i: usize| u64::from(chosen[2 * i][slot]) | u64::from(chosen[2 * i + 1][slot]) << 32;
             let (x, y) = (Field(from_fn(word)), Field(from_fn(|i| word(4 + i))));
@@ -82,4 +75,25 @@ impl Row {
             *sum = Pair::chord(sum.point, Finite { x, y });
         }
     }
+}
+
+/// The entries of each column at eight indices. It reads every entry.
+///
+/// An index's lowest three bits pick within each register of eight entries, and the others say which pick is kept.
+#[target_feature(enable = "avx2")]
+fn choose(columns: &Columns, indices: __m256i) -> [[u32; 8]; 16] {
+    let mut masks = [_mm256_srli_epi32::<3>(indices); ENTRIES / 8];
+    for (group, mask) in (0..).zip(&mut masks) {
+        *mask = _mm256_cmpeq_epi32(*mask, _mm256_set1_epi32(group));
+    }
+    let (masks, mut chosen) = (black_box(&masks), [[0; 8]; 16]);
+    for (chosen, column) in chosen.iter_mut().zip(columns) {
+        let mut kept = _mm256_setzero_si256();
+        for (entries, mask) in column.as_chunks::<8>().0.iter().zip(masks) {
+            let picked = _mm256_permutevar8x32_epi32(bytemuck::cast(*entries), indices);
+            kept = _mm256_or_si256(kept, _mm256_and_si256(picked, *mask));
+        }
+        *chosen = bytemuck::cast(kept);
+    }
+    chosen
 }

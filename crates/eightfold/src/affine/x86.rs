@@ -1,13 +1,12 @@
-//! The steps of [`plain`] for x86-64, where the compiler makes poor chains of carries. That module says why no carry is lost.
+//! [`plain`]'s product and difference for x86-64, where the compiler makes poor chains of carries. That module says why
+//! no carry is lost. No value picks a branch or an address.
 
-#![allow(unsafe_code, reason = "assembly, and instructions that are chosen at run time")]
+#![allow(unsafe_code, reason = "assembly")]
 
-use std::arch::{asm, x86_64::*};
-use std::hint::black_box;
+use std::arch::asm;
 
 use super::field::{FOLD, Words};
 use super::plain;
-use super::secret::{Columns, ENTRIES};
 
 /// Adds `rdx` times four words to a sum of four words, and sets the sum's fifth. `mulx` leaves the carry alone.
 #[rustfmt::skip]
@@ -28,6 +27,7 @@ macro_rules! add_row {
 #[inline(always)]
 pub fn product(a: &Words, b: &Words) -> Words {
     if !is_x86_feature_detected!("bmi2") {
+        // Taking the array apart lets the result stay in registers on the other path.
         let [t0, t1, t2, t3] = plain::product(a, b);
         return [t0, t1, t2, t3];
     }
@@ -76,46 +76,4 @@ pub fn difference([mut a0, mut a1, mut a2, mut a3]: Words, b: Words) -> Words {
         );
     }
     [a0, a1, a2, a3]
-}
-
-/// The entries of each column at eight indices. It reads every entry.
-#[inline(always)]
-pub fn choose(columns: &Columns, indices: [u32; 8]) -> [[u32; 8]; 16] {
-    if !is_x86_feature_detected!("avx2") {
-        return plain::choose(columns, indices);
-    }
-    // SAFETY: the processor has AVX2.
-    unsafe { choose_with_avx2(columns, bytemuck::cast(indices)) }
-}
-
-/// An index's lowest three bits pick within each register of eight entries, and the others say which pick is kept.
-#[target_feature(enable = "avx2")]
-fn choose_with_avx2(columns: &Columns, indices: __m256i) -> [[u32; 8]; 16] {
-    let mut masks = [_mm256_srli_epi32::<3>(indices); ENTRIES / 8];
-    for (group, mask) in (0..).zip(&mut masks) {
-        *mask = _mm256_cmpeq_epi32(*mask, _mm256_set1_epi32(group));
-    }
-    let (masks, mut chosen) = (black_box(&masks), [[0; 8]; 16]);
-    for (chosen, column) in chosen.iter_mut().zip(columns) {
-        let mut kept = _mm256_setzero_si256();
-        for (entries, mask) in column.as_chunks::<8>().0.iter().zip(masks) {
-            let picked = _mm256_permutevar8x32_epi32(bytemuck::cast(*entries), indices);
-            kept = _mm256_or_si256(kept, _mm256_and_si256(picked, *mask));
-        }
-        *chosen = bytemuck::cast(kept);
-    }
-    chosen
-}
-
-#[test]
-fn both_ways_choose_each_entry_in_each_slot() {
-    use std::array::from_fn;
-
-    let columns: Columns =
-        from_fn(|column| from_fn(|i| ((column * ENTRIES + i) as u32).wrapping_mul(0x9e37_79b9)));
-    for first in 0..ENTRIES {
-        let indices = from_fn(|slot| ((first + 21 * slot) % ENTRIES) as u32);
-        let expected = columns.map(|column| indices.map(|index| column[index as usize]));
-        assert_eq!([choose(&columns, indices), plain::choose(&columns, indices)], [expected; 2]);
-    }
 }

@@ -18,7 +18,8 @@ use zeroize::Zeroizing;
 use self::field::{Element, SLOTS};
 use self::multiply::{plus_times_generator, times, times_small};
 use self::point::{Projective, VECTORS_PER_INVERSION};
-use crate::{INFINITY, Job, Xy, random_bytes, random_scalar, wipe_stack};
+use crate::secrecy::{random_bytes, random_scalar, wipe_stack};
+use crate::{INFINITY, Job, Xy};
 
 #[target_feature(enable = "avx512ifma")]
 pub fn run(job: Job) -> Zeroizing<Vec<Xy>> {

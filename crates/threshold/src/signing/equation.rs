@@ -55,7 +55,12 @@ impl Binder {
         let points = hints::nonce_points(arithmetic(), hints, nonces, &coefficients);
         let equation = |((b, r), (key, message)): ((_, Point), &(TweakedKey, M))| {
             let e = self.challenge.clone().with(r.x()).with(key.point.x()).with(message).scalar();
-            Equation { b, r, share_factor: e * key.share_sign(), public_part: e * key.public_part() }
+            Equation {
+                b,
+                r,
+                share_factor: negate_if(key.negates_shares(), e),
+                public_part: e * key.public_part(),
+            }
         };
         zip(coefficients, points).zip(messages).map(equation).collect()
     }
@@ -63,7 +68,7 @@ impl Binder {
     fn coefficient(&self, nonce: &AggregateNonce, key: &TweakedKey, message: &[u8]) -> Scalar {
         let hasher = self.coefficient.clone().with(nonce.compressed().as_flattened()).with(key.point.x());
         // A key and its negation have the same x, and must not have the same coefficient.
-        hasher.with([u8::from(key.share_sign() != Scalar::ONE)]).with(message).scalar()
+        hasher.with([u8::from(key.negates_shares())]).with(message).scalar()
     }
 }
 

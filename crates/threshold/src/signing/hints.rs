@@ -14,7 +14,7 @@ use crate::curve::Point;
 use crate::hash::Hasher;
 use crate::multiscalar::{sum_of_finite_products, sums};
 
-/// Below this many messages, computing each point is as fast.
+/// Shorter requests are the same on every processor (journal/65-affine-arithmetic.md).
 const MIN_BATCH: usize = 48;
 
 /// Whether hints for this many messages save time. A coordinator takes its signers' processors to be like its own.

@@ -1,6 +1,6 @@
 //! Nonces. Using one twice reveals a share, so a secret nonce can only be made at random, and used up.
 
-use std::fmt;
+use std::{fmt, sync::LazyLock};
 
 use k256::Scalar;
 use rand::{CryptoRng, RngCore};
@@ -75,8 +75,11 @@ impl SecretNonce {
         purpose: &[u8],
         extra: &[u8],
     ) -> Self {
-        let masked = secret.map(|secret| mask("BIP0445/aux", secret, random));
-        let seed = Hasher::new("BIP0445/nonce").with(masked.as_deref().unwrap_or(random)).with(purpose);
+        static TAGGED: LazyLock<[Hasher; 2]> =
+            LazyLock::new(|| ["BIP0445/aux", "BIP0445/nonce"].map(Hasher::new));
+        let [aux, nonce] = &*TAGGED;
+        let masked = secret.map(|secret| mask(aux, secret, random));
+        let seed = nonce.clone().with(masked.as_deref().unwrap_or(random)).with(purpose);
         let seed = seed.with((extra.len() as u32).to_be_bytes()).with(extra);
         Self([0, 1].map(|half| SecretScalar::new(seed.clone().with([half]).scalar())))
     }

@@ -191,7 +191,10 @@ mod valgrind {
         let secrets = [(); 33].map(|()| secret(false));
         secrets.iter().for_each(hide);
         let secrets = secrets.each_ref().map(SecretScalar::expose);
-        assert_eq!(reports(|| eightfold::affine::secrets_times_generator(&secrets)), 0);
+        assert_eq!(
+            reports(|| eightfold::affine::secrets_times_generator(&secrets).expect("it needs AVX2 and BMI2")),
+            0
+        );
         let control = || Arithmetic::Portable.multiples_of_generator(&[*secrets[0]]);
         assert!(reports(control) > 0, "is this running under Valgrind?");
     }
