@@ -56,3 +56,5 @@ The chord rule fails for two points with the same x, and constant time forbids a
 values of `k` it would be a doubling whenever the last digit fitted. Ending with two blinded sums leaves only `k` = 0.
 
 CI no longer has `k256` check the magnitudes of field elements, since ours have none. A test of extreme words takes its place. No fault test changed.
+
+Four faults were planted: an inversion in variable time, no wiping, a lost last borrow and a lost last carry. The tests caught the first three. The fourth passed 590,000 extreme products, and is caught now that −2^32 is among their factors.

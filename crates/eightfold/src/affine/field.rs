@@ -104,7 +104,9 @@ mod tests {
     #[test]
     fn extreme_words_give_what_k256_does() {
         let p = FOLD.wrapping_neg();
-        let lowest = [0, 1, 2, FOLD - 1, FOLD, FOLD + 1, 1 << 63, p - FOLD, p - 1, p, p + 1, u64::MAX];
+        // The square of −2^32 needs the very last carry of a product.
+        let lowest =
+            [0, 1, 2, FOLD - 1, FOLD, FOLD + 1, 1 << 63, p - FOLD, p - (1 << 32), p - 1, p, p + 1, u64::MAX];
         let higher = |choice: usize| [0, 1, 1 << 63, u64::MAX][choice % 4];
         let with_higher = |i| lowest.map(|low| Field([low, higher(i), higher(i / 4), higher(i / 16)]));
         let numbers: Vec<_> = (0..64).flat_map(with_higher).map(|it| (it, by_library(it))).collect();
