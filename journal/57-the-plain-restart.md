@@ -26,6 +26,8 @@ A replica that knows of its volume's end, but lacks it, now takes those blocks f
 | Ask the ledger | It shows lost payouts, but no lost transfer or refusal. Not built. |
 | **A seal: the folder's inode and birth time** | No copy of files keeps it. If the members' seals and the replica's are broken, it waits for the other replicas as before. Images of whole disks, and files overwritten in place, keep it: [bug 136](bugs/136-old-images-of-many-disks.md). |
 
+A second reading dropped the replica's own seal ([bug 187](bugs/187-images-of-replicas-beside-emptied-signers.md)), and made the signer's notice a restore in place ([bug 188](bugs/188-a-restore-in-place-kept-the-seal.md)).
+
 That wait needs no testimony. Heads carry the certificates, and a peer whose votes arrive is running. It is weaker by one case: a block whose last holder has only its notarization.
 
 **A signer with an intact seal needs no poll.** It has forgotten nothing, so it catches up as in [entry 45](45-members-confirm.md), and its heartbeats still show who is left when fewer than t run. One with a broken seal needs a quorum's anchors in its own log.

@@ -138,6 +138,9 @@ The costs here are summaries, and most have not been measured.
 | 130 | [A devnet took a node that starts anew for dead](130-a-node-that-starts-anew-is-taken-for-dead.md) | fixed | None to the system. |
 | 133 | [A signer never fetched a rotten record again](133-rotten-records.md) | fixed | A signer reads its records in the background, at 8 MB/s. |
 | 136 | [Old images of many disks lose confirmed blocks](136-old-images-of-many-disks.md) | in the threat model | It is the price of going on without the last replica. |
+| 187 | [Old images of replicas went on beside emptied signers](187-images-of-replicas-beside-emptied-signers.md) | fixed | A power cut that costs 2t − n signers their folders needs every replica, as under rules 2. |
+| 188 | [A restore in place kept a signer's seal intact](188-a-restore-in-place-kept-the-seal.md) | fixed | `chown -R` on a stopped signer's records breaks its seal too. |
+| 189 | [A late member did not end the wait for a dead replica](189-a-late-member-did-not-end-the-wait.md) | fixed | None. |
 | 154 | [A stopped replica let go of its folder early](154-a-stopped-replica-let-go-of-its-folder-early.md) | fixed | The engine holds the lock until its threads have ended. |
 | 145 | [A restarted gateway repeated an unconfirmed decision](145-an-unconfirmed-decision-was-repeated.md) | fixed | One more read of the index for a repeated request. |
 | 160 | [A late deposit was released before a retired key's sweep had seasoned](160-released-before-a-sweep-had-seasoned.md) | fixed | Such a deposit waits `seasoning_blocks` longer. |

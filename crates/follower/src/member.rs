@@ -3,7 +3,7 @@
 use std::{convert::Infallible, future::pending, path::Path, sync::Arc, time::Duration};
 
 use bitcoin::secp256k1::schnorr::Signature;
-use bulletin::poll::{Member, MemberState};
+use bulletin::poll::Member;
 use federation::{Digest, Key};
 use service::Seal;
 use threshold::{Claim, Hints, Secret};
@@ -40,25 +40,19 @@ pub(crate) fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key
     verdicts.filter_map(|(claim, is_valid)| is_valid.then_some(Key(claim.key))).collect()
 }
 
-/// Has the member say at once whether these records are the ones that it last caught up with. The future seals them when it has again.
-pub(crate) fn check_seal(
-    data_dir: &Path,
-    member: &Member,
-    progress: Progress,
-) -> impl Future<Output = Infallible> + use<> {
-    let seal = Seal { file: data_dir.join("seal"), folder: data_dir.join(records::FOLDER) };
-    if seal.is_intact() {
-        member.set_state(MemberState::Restarted);
+/// Tells whether a signer's records are the ones that it last caught up with.
+pub(crate) fn seal(data_dir: &Path) -> Seal {
+    Seal { file: data_dir.join("seal"), folder: data_dir.join(records::FOLDER) }
+}
+
+pub(crate) async fn seal_once_caught_up(seal: Seal, progress: Progress) -> Infallible {
+    while !progress.is_caught_up() {
+        sleep(LOOK_EVERY).await;
     }
-    async move {
-        while !progress.is_caught_up() {
-            sleep(LOOK_EVERY).await;
-        }
-        if let Ok(Err(error)) = spawn_blocking(move || seal.set()).await {
-            tracing::warn!(%error, "at its next start this signer will take its records for a copy");
-        }
-        pending().await
+    if let Ok(Err(error)) = spawn_blocking(move || seal.set()).await {
+        tracing::warn!(%error, "at its next start this signer will take its records for a copy");
     }
+    pending().await
 }
 
 /// Keeps links to the newest volume's replicas, for as long as this identity serves.

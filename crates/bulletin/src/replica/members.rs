@@ -26,8 +26,8 @@ const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
 type Claims = HashMap<[u8; 32], Claim>;
 
 /// Resolves once a quorum says that the log has all that was confirmed when this was called. Gives the state of the best member that
-/// it is sure to share with any other quorum.
-pub(super) async fn catch_up(node: &Node) -> MemberState {
+/// it is sure to share with any other quorum, which must be `at_least` this one.
+pub(super) async fn catch_up(node: &Node, at_least: MemberState) -> MemberState {
     let (output, mut heard) = mpsc::channel(node.cluster.replicas.len());
     let ask = |replica| Asker::new(&node.cluster, replica, output.clone());
     let askers: Vec<_> = (0..node.cluster.replicas.len()).map(ask).collect();
@@ -51,7 +51,7 @@ pub(super) async fn catch_up(node: &Node) -> MemberState {
         let state_of = |key: &[u8; 32]| claims.get(key).filter(|it| it.position <= end).map(|it| it.state);
         let missing = Vec::from_iter(confirmers.members().filter(|(_, key)| state_of(key).is_none()));
         let states = confirmers.committees.iter().map(|committee| shared_state(committee, state_of));
-        match states.min().unwrap_or(Some(MemberState::CaughtUp)) {
+        match states.min().unwrap_or(Some(MemberState::CaughtUp)).filter(|state| *state >= at_least) {
             Some(state) => {
                 let has_waited = quorum_since.get_or_insert_with(Instant::now).elapsed() >= WAIT_FOR_THE_REST;
                 if state == MemberState::CaughtUp || missing.is_empty() || has_waited {
@@ -60,7 +60,10 @@ pub(super) async fn catch_up(node: &Node) -> MemberState {
             }
             None => quorum_since = None,
         }
-        wait.tell(missing.iter().map(|(name, _)| format!("signer {name}")));
+        // Beyond that, the operator is told of the replicas that would do as well.
+        if at_least == MemberState::Restored {
+            wait.tell(missing.iter().map(|(name, _)| format!("signer {name}")));
+        }
     }
 }
 

@@ -8,7 +8,7 @@
 //!    only in those. Any leader's block will do, so a liar cannot keep it waiting.
 //! 3. The [members](super::members) say that it lacks no confirmed block, and the log stands still without it. If it has forgotten
 //!    votes, it then counts among the `f` faulty replicas for the views after the newest certificate. If those members
-//!    have lost their folders, and so has it, the [other replicas](hear_the_others) must bear them out.
+//!    have lost their folders, the [other replicas](hear_the_others) must bear them out.
 //!
 //! A liar whose vote the others need can be the only one to hold certificates, and hand them out as slowly as it likes. So only fresh
 //! blocks that `f + 1` replicas have count as growth. That lets a liar feign a standstill, to a replica that hears few others.
@@ -20,14 +20,13 @@ use commonware_codec::Encode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_p2p::{Recipients, Sender};
 use futures::{FutureExt, future::join_all};
-use service::Seal;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{members, node::Node, proposer::MAX_PROPOSAL_AGE_MS, status::Wait};
 use crate::{ReplicaInfo, lock, poll::MemberState};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
-/// Present once this disk has been voted from, in the volume whose folder it is in. It is the seal of the engine's folder.
+/// Present once this disk has been voted from, in the volume whose folder it is in.
 const VOTED_FILE: &str = "voted";
 /// For how many view timeouts the log must stand still, for a disk with votes on it.
 const STANDSTILL_VIEWS: u32 = 3;
@@ -64,11 +63,10 @@ struct Survey {
 pub(super) async fn wait_until_safe(node: &Node) -> io::Result<()> {
     let file = node.config.log_folder(node.number).join(VOTED_FILE);
     let has_voted = file.try_exists()?;
-    let seal = Seal { file, folder: node.config.data_dir.join("engine") };
     if !is_older_than_the_volume(node) {
-        outwait_lost_votes(node, has_voted, seal.is_intact()).await;
+        outwait_lost_votes(node, has_voted).await;
     }
-    seal.set()
+    if has_voted { Ok(()) } else { service::write_atomically(file, []) }
 }
 
 /// The margin is that of [`follow_past`]. A volume that seems to open in the future shows that our clock was rolled back.
@@ -79,7 +77,7 @@ fn is_older_than_the_volume(node: &Node) -> bool {
     start_ms + 2 * skew_ms < opened_ms && opened_ms <= now_ms + 2 * skew_ms
 }
 
-async fn outwait_lost_votes(node: &Node, has_voted: bool, is_intact: bool) {
+async fn outwait_lost_votes(node: &Node, has_voted: bool) {
     let view_timeout = Duration::from_millis(node.config.timing().view_timeout_ms);
     let (started, survey) = (Instant::now(), survey_quorum(node, view_timeout).shared());
     let follow = async {
@@ -89,11 +87,15 @@ async fn outwait_lost_votes(node: &Node, has_voted: bool, is_intact: bool) {
     };
     let be_needed = async {
         let members = tokio::select! {
-            state = members::catch_up(node) => state,
+            state = members::catch_up(node, MemberState::Restored) => state,
             () = founding(node, view_timeout), if node.number == 0 => MemberState::Restored,
         };
-        if members == MemberState::Restored && !is_intact {
-            hear_the_others(node, 4 * view_timeout).await;
+        if members == MemberState::Restored {
+            tokio::select! {
+                () = hear_the_others(node, 4 * view_timeout) => {}
+                // Members that have kept their folders may only be late.
+                _ = members::catch_up(node, MemberState::Restarted) => {}
+            }
         }
         let common = survey.clone().await.common;
         if has_voted || node.knows_of_a_block() {

@@ -4,6 +4,7 @@ use std::{fs, process::Command, time::Duration};
 
 use bulletin::{Block, Cluster, Preset, Reader, Timing, Writer};
 use follower::Doubt;
+use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -21,12 +22,17 @@ pub async fn found(mut net: Testnet) -> Testnet {
     append(&net.cluster).await;
     for index in 0..4 {
         until_voting(&net, index, 1).await;
-        net.pause(index);
-        let (data, backup) = (net.data_dir(index), net.path(&format!("backup-{index}")));
-        assert!(Command::new("cp").arg("-r").args([data, &backup]).status().unwrap().success());
-        net.resume(index);
+        back_up(&net, index);
     }
     net
+}
+
+fn back_up(net: &Testnet, index: usize) {
+    let (data, backup) = (net.data_dir(index), net.path(&format!("backup-{index}")));
+    let _ = fs::remove_dir_all(&backup);
+    net.pause(index);
+    assert!(Command::new("cp").arg("-r").args([data, &backup]).status().unwrap().success());
+    net.resume(index);
 }
 
 /// Gives the log up to a new entry.
@@ -161,10 +167,59 @@ async fn empty_disks_wait_for_the_last_replica_if_the_members_disks_are_empty_to
     all_but_one_replica_forget(true).await;
 }
 
+/// The replicas' old files come back into the very folders that they last worked from.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn images_of_replicas_wait_for_the_last_one_if_the_members_disks_are_empty() {
+    let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
+    let before = make_a_keeper(&net, 0, 1).await;
+    until("the entry to be confirmed", || gateway.last() >= before.len() as u64).await;
+    members.stop_all();
+    drop(gateway);
+    net.pause(0);
+    (1..4).for_each(|index| net.kill(index));
+    for index in 1..4 {
+        let script = r#"rm -r "$1"/engine/* "$1"/log; cp -r "$2"/. "$1""#;
+        let folders = [net.data_dir(index), &net.path(&format!("backup-{index}"))];
+        assert!(Command::new("sh").args(["-ec", script, "sh"]).args(folders).status().unwrap().success());
+        net.start(index);
+    }
+    for member in 0..4 {
+        members.start(4 + member, member, &net.cluster).await;
+    }
+    tokio::select! {
+        () = until_it_awaits(&net, 2, "b0").then(|()| sleep(LONG)) => {}
+        () = until("a vote", || (1..4).any(|index| votes_cast(&net, index) > 1)) => panic!("a replica did not wait"),
+    }
+    net.resume(0);
+    assert_goes_on_from(&before, &net.cluster, &members).await;
+}
+
+/// Two members have kept their folders, which is enough. But one of them starts late.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_late_member_ends_the_wait_for_a_dead_replica() {
+    let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
+    net.kill(0);
+    let before = members.confirm_an_entry(&gateway, &net.cluster).await;
+    members.stop_all();
+    (1..4).for_each(|index| net.kill(index));
+    (1..3).for_each(|index| wipe(&net, index));
+    (1..4).for_each(|index| net.start(index));
+    for (run, member) in [(4, 0), (5, 1), (2, 2)] {
+        members.start(run, member, &net.cluster).await;
+    }
+    until_it_awaits(&net, 1, "b0").await;
+    members.start(3, 3, &net.cluster).await;
+    assert_goes_on_from(&before, &net.cluster, &members).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "a confirmed block was replaced")]
 async fn known_bug_136_old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
     let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
+    // A backup with a certificate whose block only replica 0 has would make them wait by luck.
+    make_a_keeper(&net, 3, 0).await;
+    (1..4).for_each(|index| back_up(&net, index));
+    net.resume(0);
     let before = members.confirm_an_entry(&gateway, &net.cluster).await;
     members.stop_all();
     drop(gateway);
@@ -226,6 +281,7 @@ async fn after_each_power_cut_the_log_goes_on_without_one_replica_and_one_member
     let gateway = members.gateway(&net.cluster).await;
     let load = Load::start(&net.cluster).await;
     until_all_vote(&net, &[0, 1, 2, 3], 1).await;
+    members.until_sealed().await;
     for missing in 0..4 {
         net.kill_all();
         members.stop_all();

@@ -177,6 +177,10 @@ async fn a_new_committee_cannot_take_over_on_a_branch_that_the_old_one_lacks() -
         twins.attract(&devnet, node)?;
         devnet.start(node).await?;
     }
+    // The ceremony's deadlines run on as soon as the twins vote.
+    for node in NEW {
+        await_metric(&devnet, node, "follower_position", 1.0).await?;
+    }
     twins.deceive(&devnet).await?;
     let both = "It takes 3 of 4 signers. Absent: s1, s2, s3, s4. It takes 3 of 4 signers.";
     await_alarm(&devnet, 1, "unconfirmed", both).await?;
@@ -195,6 +199,9 @@ async fn a_new_committee_cannot_take_over_on_a_branch_that_the_old_one_lacks() -
     // On the winning branch the ceremony has aborted, or ends now.
     let has_ended = async || Ok(devnet.gateway(0).status().await.ok().filter(|it| it.rotation.is_none()));
     if eventually("the ceremony to end", has_ended).await?.epoch == Some(Epoch(0)) {
+        for node in NEW {
+            devnet.await_ready(node).await?;
+        }
         devnet.rotate(&Rotation::to("s5-s8")?).await?;
     }
     await_handover(&devnet, 1).await?;
