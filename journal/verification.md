@@ -803,3 +803,34 @@ These are **left**, from reading:
 - A signer that was away until its anchor's volume was pruned needs that volume's file, and no bookmark will do.
 - If all but f replicas are replaced after pruning, the new ones archive nothing until they are given the old files.
 - Where no replica archives, every signer sets `node_disk_unbounded` from the third volume on. A replica holds two files open for each volume that it keeps.
+## A second reading of the plain restart
+
+One who wrote none of it read [the plain restart](57-the-plain-restart.md) against its design, with the resting log, the cut, foundings and the upgrade.
+
+**Found and fixed:** bugs [187](bugs/187-images-of-replicas-beside-emptied-signers.md), [188](bugs/188-a-restore-in-place-kept-the-seal.md) and [189](bugs/189-a-late-member-did-not-end-the-wait.md). Each test failed on the code before.
+What is left of [bug 136](bugs/136-old-images-of-many-disks.md) is the cost that the design names, and takes 2t − n faulty members. But rules 2 survived it, so U2 and U3 are weaker by that fault.
+
+| Changed tests | Verdict |
+|---|---|
+| `three_old_disks_…`, `three_empty_disks_…`, `the_last_block_outlives_…`, `a_block_outlives_two_lost_disks_…`, the two `a_disk_that_hangs_…` | The same faults, and as strict for confirmed blocks. They no longer protect a block that was only final. |
+| `beside_a_dead_replica_…`, `a_volume_with_a_dead_replica_…`, `all_are_killed_together_…`, `a_liar_that_withholds_…` | They demand progress with no operator. The last may now skip a block that nobody confirmed. |
+| `replicas_skip_no_block_…`, `starting_members_hide_no_block_…`, the two `a_liar_gets_no_help_…`, `a_running_reader_keeps_…` | Fair counterparts, with members in the witnesses' place. |
+| the two `a_wiped_replica_…_before_the_members_have_denied_…`, `a_wiped_replica_does_not_name_…` | **Weaker, by design.** A wiped replica that the log needs can vote twice in a view after the newest certificate. It counts among the f, as SECURITY.md says. |
+| the foundings, the three `a_confirmed_entry_outlives_…`, `two_replicas_that_run_twice_…`, the three with twins, the two in `polls.rs`, the six without the override, `follower` | As strict. The forks still come about. |
+| `wiped_and_damaged_nodes_…`, the two in `operating` | Right for the new rule, by which a wiped signer needs a quorum. |
+| not listed: `replays.rs`, and a leap in `hosts.rs` | Only testimonies are gone. As strict. |
+
+This reading changed these tests, which nobody else has checked yet.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_new_committee_cannot_take_over_…` | It waits for the new signers before each ceremony's 10 s begin to run. | It timed out when two of them were held for 25 s at either of their restarts, and now passes both. The one earlier timeout left no output, and did not repeat in 12 runs under load, so this is its likely cause. |
+| `known_bug_136_…` | Its backups are taken while replica 0 is paused. | By reading, one could hold a certificate without its block, and the test would fail for another reason. |
+| `after_each_power_cut_the_log_…`, and the ending of the two `a_wiped_replica_…` | The members have seals. | Since bug 187, members without them need every replica. |
+
+**Left,** all by reading:
+
+- If all replicas are emptied and no signer shows them the first volume within 10 s, they found a rival log. Signers show only their last two volumes, so from the third on it takes a bookmark or an archive. Nothing of the rival is confirmed, and the replicas must be emptied again. Rules 2 did this after 1 s.
+- No signer has a seal until it has caught up under rules 3. So replicas that are started by hand at the upgrade need all the others, or f + 1 that vote. The runbook says so.
+- A wiped replica that votes twice can be banned for 10 s at a time. Beside a dead one, the log waits meanwhile.
+- A signer that was stopped for a cut answers polls with position 0 after a restart. It still shows its newest certificate.
