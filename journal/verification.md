@@ -771,7 +771,7 @@ Nobody else has checked these changes to the checker and its test. After the fix
 
 These are **left**, all from reading:
 
-- In an idle federation silence counts for a twentieth. So if a whole old committee goes unnoticed while its small coins wait for cheap fees, a payout can be given its coins for five minutes, and not 15 s. It then holds up later ones until it is passed.
+- A vanished committee could look present for five minutes. That has since been fixed, as [bug 200](bugs/200-a-vanished-committee-looked-present.md).
 - The last part of a withdrawal can be as small as 330 sat. If it pays one of our own numbered addresses, it is below `min_deposit`, and is not credited without a vote.
 
 ## Resting, pruning, pages, statements and short proofs, read again

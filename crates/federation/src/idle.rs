@@ -51,9 +51,12 @@ impl State {
         MAX_IDLE_BLOCK_MS.min(self.params.presence_ms / 6)
     }
 
-    /// Whether heartbeats and sheets are rare now.
+    /// Whether heartbeats and sheets are rare now. They are not while presence decides if an earlier key's coins go into
+    /// payouts: if its whole committee goes, nobody is left to miss a member.
     pub fn reports_seldom(&self) -> bool {
-        self.is_idle() && self.params.block_interval_ms >= SLOW_LEDGER_MS
+        self.is_idle()
+            && self.params.block_interval_ms >= SLOW_LEDGER_MS
+            && self.vault.pools().all(|(epoch, _)| epoch == self.active_epoch() || self.is_retired(epoch))
     }
 
     /// How much of `presence_ms` has run out since this report.

@@ -1,6 +1,6 @@
 //! A federation with nothing to do.
 
-use federation::{Params, Statement};
+use federation::{Epoch, FeeRate, Params, Statement};
 
 use crate::world::World;
 
@@ -71,4 +71,25 @@ fn an_early_report_wakes_it_and_news_of_the_ledger_does_not() {
     world.say(0, Statement::Report(world.honest_report()));
     world.step();
     assert!(!world.state.is_idle());
+}
+
+/// Nobody is left who would miss them. Their small coins wait for cheap fees.
+#[test]
+fn an_old_committee_that_vanishes_whole_gets_no_payout_after_the_usual_time() {
+    let mut world = World::idle();
+    world.advance(300);
+    world.market = FeeRate::per_vb(200);
+    world.advance(1);
+    world.rotate(4..8);
+    world.advance(30);
+    while !world.state.is_idle() {
+        world.post_reports();
+        world.wait(1_000);
+    }
+    assert!(world.state.vault().pool(Epoch(0)).is_some() && world.state.able_members(Epoch(0)) == 4);
+    assert_eq!(world.state.idle_block_ms(), Some(BLOCK_MS));
+
+    world.rest(world.state.params().presence_ms + BLOCK_MS);
+    let answer = world.withdraw(10_000);
+    assert!(world.state.lacks_liquidity(), "{answer:?}");
 }
