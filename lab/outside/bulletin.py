@@ -293,9 +293,19 @@ def motion(reader):
             amended = amendment(reader)
             kind = "rotate" if amended.committee else "amend"
             fields |= {"kind": kind, "amendment": amended, "committee": amended.committee}
+        case 1:
+            pass
+        case 2 | 8 | 10:
+            reader.leb128()
+        case 4 | 5:
+            counted(reader)
+        case 7:
+            reader.take(32), reader.leb128()
+        case 9:
+            many(reader, lambda _: (counted(reader), [reader.leb128() for _ in range(4)], reader.take(32)))
         case _:
             return {"kind": "other"}
-    return {**fields, "motion": tagged("custody/motion/v1", reader.data[start : reader.at])}
+    return {"kind": "other", **fields, "motion": tagged("custody/motion/v1", reader.data[start : reader.at])}
 
 
 def credit(reader):

@@ -8,6 +8,8 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+from bitcoin import Reader
+from bulletin import CUT, parts
 from cluster import now, until
 from load import NOBODY
 from numbered import script_at
@@ -15,11 +17,21 @@ from numbered import script_at
 DISK_LIMIT_MB = 4
 
 
+def whole_volumes(file: Path) -> list[int]:
+    """Those that a cut's file has from their first block on. It serves as their archive."""
+    reader = Reader(file.read_bytes()[len(CUT) :])
+    cut = Reader(reader.take(reader.number(4)))
+    _term, volume = cut.leb128(), cut.leb128()
+    exports = [next(parts(reader.take(reader.number(8)))) for _ in range(reader.number(1))]
+    return [volume - back for back, part in enumerate(reversed(exports)) if part.first == 1]
+
+
 class Disasters:
     def __init__(self, play: Any, threshold: int) -> None:
         self.play, self.net, self.clients, self.chain = play, play.net, play.clients, play.chain
         self.rng, self.threshold = random.Random(f"{play.options.seed} disasters"), threshold
         self.dead: set[str] = set()
+        self.in_cuts: list[int] = []
 
     def node(self, name: str) -> tuple:
         return "--config", self.net.folder / name / "config.toml", "--passphrase-file", self.net.folder / name / "passphrase"
@@ -119,6 +131,7 @@ class Disasters:
         await self.must("cut", "finish", draft, *approvals, *own, "--out", final := desk / "final.cut")
         (desk / "forged.cut").write_bytes(final.read_bytes().replace(b"127.0.1.", b"127.0.2.", 1))
         await self.must_refuse("another address", "install", desk / "forged.cut", *own)
+        self.in_cuts += whole_volumes(final)
         drafted = now()
         for name in sorted((net.processes.keys() | set(new)) - {"ledger"} - self.dead):
             await self.must("cut", "install", final, *self.node(name)[:2])
@@ -161,6 +174,8 @@ class Disasters:
             if is_all := count == len(play.replicas):
                 await play.rotate(len(self.clients.epochs), sorted(self.rng.sample(self.net.roles["signer"], len(signers))))
             await self.lose_replicas(count, sorted(signers | set(play.members)), is_all and play.options.seed % 2 == 1)
+        await play.amend(play.replicas, "--set", "withdrawal_fee=700")
+        await self.must("log", "archive", "--genesis", self.net.genesis)
 
     # Bequests.
 
@@ -221,7 +236,7 @@ class Disasters:
                 elif name[0] == "s" and records.exists():
                     nodes[name] = {"pid": process.pid, "volumes": [int(it.name) for it in records.iterdir() if it.name.isdigit()]}
             archived = [int(file.stem[-5:]) for file in (net.folder / "archive").glob("volume-*.log")]
-            net.record("disks", nodes=nodes, archived=archived, at=now())
+            net.record("disks", nodes=nodes, archived=archived + self.in_cuts, at=now())
             await asyncio.sleep(0.5)
 
     async def measure_disks(self) -> None:
