@@ -11,8 +11,8 @@ mod spending;
 mod testimony;
 
 use std::{
-    fs::{self, File},
-    io::{BufRead, BufReader},
+    fs,
+    io::BufRead,
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -125,8 +125,9 @@ pub fn exports(
     files: &[impl AsRef<Path>],
     progress: Option<&Path>,
 ) -> Result<Report, Error> {
-    let read =
-        |auditor: &mut Auditor| files.iter().try_for_each(|it| read_file(federation, it.as_ref(), auditor));
+    let read = |auditor: &mut Auditor| {
+        files.iter().try_for_each(|it| read_file(federation, &export::Part::whole(it.as_ref()), auditor))
+    };
     audit(federation, progress, read)
 }
 
@@ -252,12 +253,14 @@ fn read_live(
 }
 
 /// A file has one part for each of its volumes. Those that have been audited already are only verified.
-fn read_file(federation: &Federation, path: &Path, auditor: &mut Auditor) -> Result<(), Stop> {
-    let unreadable = |error| Error::file(path, error);
-    let mut input = BufReader::new(File::open(path).map_err(unreadable)?);
+fn read_file(federation: &Federation, file: &export::Part, auditor: &mut Auditor) -> Result<(), Stop> {
+    let unreadable = |error| Error::file(&file.path, error);
+    let mut input = file.open().map_err(unreadable)?;
     loop {
         let next = auditor.state().position().0 + 1;
         let header = export::Header::read(&mut input).map_err(|error| Failure::at(next, error))?;
+        read_cuts_before(federation, &header.namespace, auditor)?;
+        let next = auditor.state().position().0 + 1;
         let volume = auditor.state().volumes().find(|volume| volume.namespace.0 == header.namespace).cloned();
         let volume =
             volume.ok_or_else(|| Failure::at(next, "the export is of another log, or of a later volume"))?;
@@ -291,6 +294,24 @@ fn read_file(federation: &Federation, path: &Path, auditor: &mut Auditor) -> Res
             return Ok(());
         }
     }
+}
+
+/// The archive lacks the volumes that a cut's file holds whole. This reads those, until the volume with this namespace opens.
+fn read_cuts_before(
+    federation: &Federation,
+    namespace: &bulletin::Hash,
+    auditor: &mut Auditor,
+) -> Result<(), Stop> {
+    while auditor.state().volumes().all(|volume| volume.namespace.0 != *namespace) {
+        let open = auditor.state().volume().namespace;
+        if let Some(part) = federation.cuts.iter().find_map(|file| file.part(&open.0, 1)) {
+            read_file(federation, part, auditor)?;
+        }
+        if auditor.state().volume().namespace == open {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Applies every block before the first bad one, since one of those may fail first.

@@ -155,6 +155,19 @@ async fn custodians_go_on_once_more_than_f_replicas_are_lost() {
     founders.operators[DAVE].hot.start("signer");
     assert_refuses_a_forgery(&founders.operators[gatherer].hot).await;
     founders.assert_all_is_well_after(1).await;
+    assert_audits_the_archive(founders.alice()).await;
+}
+
+/// The archive leaves volume 0 to the cut's file, and will begin with volume 1.
+async fn assert_audits_the_archive(machine: &Machine) {
+    const HEADER: &[u8] = b"bulletin-log-v1\n";
+    machine.run("custody log archive --genesis genesis.toml").await;
+    machine.run("custody log export --genesis genesis.toml --out whole.log").await;
+    let whole = fs::read(machine.file("whole.log")).unwrap();
+    let last = whole.windows(HEADER.len()).rposition(|bytes| bytes == HEADER).unwrap();
+    fs::write(machine.file("archive/volume-00001.log"), &whole[last..]).unwrap();
+    let audit = machine.run("custody audit --genesis genesis.toml --log archive/*.log").await;
+    assert!(audit.contains(" 2 withdrawals"), "{audit}");
 }
 
 /// The true cut's signatures on the rival's contents.
