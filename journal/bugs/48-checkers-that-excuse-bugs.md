@@ -39,6 +39,7 @@
 | `form` in `lab/outside` took any dear payment to an old key for a backing | It needs a parent in flight, the money for its last bid, and a reserve that covers it. Six of seven new falsifications passed before. No recorded run has had a real backing | nothing |
 
 **Under rules 3,** X13 is gone with oversized payouts, and the simulator no longer lowers fees for an orphan: its mempools expire what is in a child's way. The four seeds that needed that pass, in `no_seed_needs_fees_lowered_for_an_orphan`.
+The check of promises has lost three excuses: U1 let a gateway lag by 250 ms, M9 asked nothing once a signer had left, and H1 granted one vote for a proposal that it could not parse.
 
 **What is left** is given up: the easing of bug 83's test, and the limits below. Each stands for something that the system cannot do, so all but one of the expected failures are those bugs' own.
 

@@ -154,6 +154,7 @@ The costs here are summaries, and most have not been measured.
 | 172 | [A node could keep a snapshot of the dropped branch](172-a-dropped-snapshot-was-kept.md) | fixed | None. |
 | 174 | [A forged proof of an address's owner outweighed an honest gateway's denial](174-a-forged-owner-outweighed-a-denial.md) | fixed | A gateway that denies the owner and shows no committee leaves a depositor without that address. |
 | 175 | [A replica never wrote a lost file of its archive again](175-a-lost-archive-file-was-never-written-again.md) | fixed | None. |
+| 181 | [The archive failed its audit after a cut](181-the-archive-failed-its-audit-after-a-cut.md) | fixed | None. |
 | 193 | [Requests that lacked coins had the reserve spent in a spike](193-a-lack-of-coins-spent-the-reserve.md) | fixed | With a thin reserve, a withdrawal that needs many merges waits for lower fees. |
 | 200 | [In an idle federation, a vanished committee looked present for five minutes](200-a-vanished-committee-looked-present.md) | fixed | Members report at the usual pace while an old key has free coins. |
 
