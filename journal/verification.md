@@ -803,6 +803,7 @@ These are **left**, from reading:
 - A signer that was away until its anchor's volume was pruned needs that volume's file, and no bookmark will do.
 - If all but f replicas are replaced after pruning, the new ones archive nothing until they are given the old files.
 - Where no replica archives, every signer sets `node_disk_unbounded` from the third volume on. A replica holds two files open for each volume that it keeps.
+
 ## A second reading of the plain restart
 
 One who wrote none of it read [the plain restart](57-the-plain-restart.md) against its design, with the resting log, the cut, foundings and the upgrade.
@@ -834,3 +835,23 @@ This reading changed these tests, which nobody else has checked yet.
 - No signer has a seal until it has caught up under rules 3. So replicas that are started by hand at the upgrade need all the others, or f + 1 that vote. The runbook says so.
 - A wiped replica that votes twice can be banned for 10 s at a time. Beside a dead one, the log waits meanwhile.
 - A signer that was stopped for a cut answers polls with position 0 after a restart. It still shows its newest certificate.
+
+## The affine arithmetic, and the readers' own changes
+
+One who wrote none of it read [entry 65](65-affine-arithmetic.md)'s code, and the fixes of bugs 160 to 193, and found no fault in them. Those fixes and the tests below were only read.
+The same reader fixed [bug 200](bugs/200-a-vanished-committee-looked-present.md), which nobody else has checked.
+
+- **Exceptional additions.** Public points get a tangent or cancel. For secrets, only zero can fail with more than a negligible chance, and it goes to the library. Each result is checked to be on the curve.
+- **Nonces and hints.** Nonces are hashed as before. The weights of hints keep 128 bits, and are hashed from all that they test. Short scalars have room for their last carry at each width.
+- **CI reaches the code.** Its step with Valgrind passed, and failed with a planted look-up by a secret digit. The differential test failed with a planted wrong offset.
+- **Left.** The stack and the heap are wiped, but AVX2's registers are not. CI runs no stopwatch.
+
+| Changed test | Verdict |
+|---|---|
+| the control of `no_node_holds_a_key_…` | As strict. The search for leaks is unchanged, and must find every share in the heir's file |
+| `with_prices_parts_and_a_sponsor…`, `check/prices.rs` | Stricter, with two more lies. Its new wait only makes sure that a sponsor is needed |
+| `follower/site.rs`, for bug 154 | As strict. It waits for a lock that the end of a process would have freed |
+| `a_new_committee_cannot_take_over_…`, `known_bug_136_…` | The same faults and assertions |
+| `after_each_power_cut_the_log_…`, the ending of the two `a_wiped_replica_…` | As strict on safety. They no longer demand progress beside a dead replica while no member has a seal, which bug 187's fix gave up |
+| `a_replica_archives_a_volume_again_…` | **Weaker than at first:** the file must exist, and its bytes are not compared. The same test shows that the replica prunes only after verifying the file |
+| H1, A14 and `heads` in `lab/promises` | H1 counts votes more strictly. C7, H6 and M22 judge what it now excuses, but for a vote's other effects in a cut's own block. A14 is unchanged without a limit on the disk |
