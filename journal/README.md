@@ -65,12 +65,12 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. |
 | 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. |
 | 54 | [What rules 3 cost](54-what-rules-3-cost.md) | The main job's wait has doubled, untuned. This is the baseline for the work on speed. |
+| 55 | [The cut](55-the-cut.md) | The cut block is named by what custodians sign, no count of members spans two terms, and the operator with the highest anchor makes the draft. |
 | 56 | [The cut in a node](56-the-cut-in-a-node.md) | Each reader makes the cut block from a file that also holds the blocks before it, and a node takes it by starting anew. |
-| 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. |
 | 57 | [The plain restart](57-the-plain-restart.md) | A starting replica asks the members how far the log went, and waits for the last replica only if their folders and its own are empty or copies. |
+| 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. |
 | 59 | [Numbered addresses](59-numbered-addresses.md) | Address n is K + n·G, one table of half the numbers finds it under every key, and an agreed block remembers what was watched. |
 | 60 | [Statements, search, and addresses in the client](60-books.md) | Lines are worked out backwards from the state, so they reach past an upgrade, and a statement checks its own sums. |
-| 55 | [The cut](55-the-cut.md) | The cut block is named by what custodians sign, no count of members spans two terms, and the operator with the highest anchor makes the draft. |
 | 61 | [Accounts in pages](61-pages.md) | Accounts are numbered as they come, so keys, balances and owners are arrays in pages that snapshots share. |
 | 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. |
 | 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. |
