@@ -71,3 +71,4 @@ All in `bulletin`, unless another target is named. `witnesses.rs` is now `restar
 | in `cluster`, `wiped_and_damaged_nodes_return_…` | the same | It starts its three signers before it waits for the wiped one. |
 | in `operating`, `replicas_that_restart_beside_a_dead_one_…` and `after_a_power_cut_status_names_…` | `…_until_t_signers_run`, `…_the_signers_…` | Two signers are down too, or nobody would wait. |
 | six others that used the override to start without a replica; all of `follower` | the same | The override is gone. In `follower` a stand-in answers polls, and confirms nothing. |
+| in `operating`, `…_until_t_signers_run` | the same | It also demands `STALLED`, so that it cannot miss [bug 205](bugs/205-no-status-while-the-log-stood-still.md). |

@@ -33,7 +33,7 @@ impl Status {
             gateway.status(),
             gateway.reserves(),
             gateway.members(),
-            gateway.epochs(),
+            gateway.last_known_epochs(),
             gateway.alarms()
         )?;
         // The others may wait seconds for the present, and this must not be older than the alarms.

@@ -79,6 +79,7 @@ async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_t_
     let status = async || Some(founders.alice().run("custody status").await);
     // Its parts are read at different moments, so one of them may show the wait first.
     let words = [
+        "STALLED",
         "CRITICAL (replicas_waiting)",
         "bob waits for signer carol, signer dave. carol waits for signer carol, signer dave.",
         "; waits for signer carol, signer dave",

@@ -70,7 +70,7 @@ async fn a_late_deposit_is_released_although_a_leaver_has_destroyed_its_keys() {
     founders.operators[DAVE].cold.run("rm custodian.key").await;
 
     let late = founders.pay(&old_instructions, 70_000).await;
-    assert!(founders.alice().run("custody status || true").await.contains("retired, inherited by epoch 1"));
+    assert!(founders.alice().run("custody status").await.contains("retired, inherited by epoch 1"));
     founders.alice().await_json("list held", "/items/0/releasable", true).await;
     founders.operators[0].hot.set("DEPOSIT", late).step("propose-release").await;
     founders.vote([0, BOB, ERIN]).await;
