@@ -55,6 +55,17 @@ fn otherwise_the_old_key_signs_nothing_until_a_poll_confirms_the_block() {
 }
 
 #[test]
+fn if_too_few_of_those_that_stay_answer_a_payout_waits_for_the_poll_and_not_for_them() {
+    let mut world = handing_over(7, 2..9);
+    (world.polls_fail, world.net.nodes[6].paused) = (false, true);
+    world.waits_over(ms(3_000));
+    let first = world.planned.len();
+    // A stalled session would take 40 ms more.
+    assert!(worst(&world.waits_over(ms(1_000))) < 30);
+    assert!(world.planned[first..].iter().all(|(_, planned)| planned.signer == Epoch(0)));
+}
+
+#[test]
 fn the_old_committee_reports_an_activation_at_once() {
     let mut world = handing_over(4, 4..8);
     assert_eq!(world.state.confirmers().count(), 2);
