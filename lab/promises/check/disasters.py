@@ -135,6 +135,7 @@ class Disasters:
         drafted = now()
         for name in sorted((net.processes.keys() | set(new)) - {"ledger"} - self.dead):
             await self.must("cut", "install", final, *self.node(name)[:2])
+        shutil.rmtree(net.whole / "bookmarks", ignore_errors=True)  # These gateways are to rebuild the whole past.
         return drafted
 
     async def lose_replicas(self, count: int, signers: list[str], run_on: bool) -> None:
