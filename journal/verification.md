@@ -855,3 +855,4 @@ The same reader fixed [bug 200](bugs/200-a-vanished-committee-looked-present.md)
 | `after_each_power_cut_the_log_…`, the ending of the two `a_wiped_replica_…` | As strict on safety. They no longer demand progress beside a dead replica while no member has a seal, which bug 187's fix gave up |
 | `a_replica_archives_a_volume_again_…` | **Weaker than at first:** the file must exist, and its bytes are not compared. The same test shows that the replica prunes only after verifying the file |
 | H1, A14 and `heads` in `lab/promises` | H1 counts votes more strictly. C7, H6 and M22 judge what it now excuses, but for a vote's other effects in a cut's own block. A14 is unchanged without a limit on the disk |
+| the two in `operating`, for bug 205 | Stricter: `status` must succeed, and say that the log has stalled |
