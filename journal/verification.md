@@ -856,3 +856,55 @@ The same reader fixed [bug 200](bugs/200-a-vanished-committee-looked-present.md)
 | `a_replica_archives_a_volume_again_…` | **Weaker than at first:** the file must exist, and its bytes are not compared. The same test shows that the replica prunes only after verifying the file |
 | H1, A14 and `heads` in `lab/promises` | H1 counts votes more strictly. C7, H6 and M22 judge what it now excuses, but for a vote's other effects in a cut's own block. A14 is unchanged without a limit on the disk |
 | the two in `operating`, for bug 205 | Stricter: `status` must succeed, and say that the log has stalled |
+
+## The promises after the cut, bequests, addresses and pruning
+
+A reader who wrote none of the product compared [the list](../lab/promises/PROMISES.md) with the release's and with the designs, and taught the check from the documents and the gateway's schema.
+
+| Id | What changed | Verdict |
+|---|---|---|
+| P1, P2, P4, P5, U1 | Nothing since the last reading | Kept |
+| P3, B4, B6 | Numbered addresses, under any past key | Stronger |
+| U2, U3 | No word, but [bug 136](bugs/136-old-images-of-many-disks.md) | **Weaker than the release** for one fault. The design both forbids that and names it as a cost, and no node can tell that fault from C8's. The list said that no fault was left out, and no longer does |
+| A16 | docs/api.md allows an expiry's proof 90 s, where it had 10 | **Weaker than designed,** and unsaid. Now gap G14. The check asks for proofs at its end, on fast blocks, and cannot see it |
+| L5, L11, M21, R1, R5, R6, R8, S4, B7, B11 | A start needs t signers, a cut needs its file, heirs hold old keys | As designed |
+| L8, A14, H6, M8, M10 | Disk limits, ends by size, counted dust, forfeits | As designed. The log takes the custodians' word that counted dust exists |
+| M9, H5, R3 | Bequests; rotten records are fetched again | Stronger |
+| A23 to A25, C6 to C8, H15, M22 | New | The check judges all but H15 |
+
+**The check.** Every profile now opens and pays numbered addresses, with an `address_step` of 16, and reads statements, searches and descriptors. That load has its own random numbers. `cut`, `heirs` and `disks` are new.
+U1, M9 and H1 have [lost an excuse](bugs/48-checkers-that-excuse-bugs.md) each. These now allow more, which another reader has checked:
+
+| Check | Allows | Instead |
+|---|---|---|
+| H1 | A volume that opens by a cut or by size, and a release under a standing order | C7, H6 and M22 judge those |
+| A14 | In `disks`, a gateway's history may begin at a volume's end, and move forward while it runs | It may never move back |
+| L1, L3, U2 | A replica's block at a cut's own position has no position | C7: the cut follows all that any client was shown |
+
+All 25 new falsifications were noticed, and so were the old ones of U1, A14, M9 and H1. `A14 later` was at first no lie in `disks`, where pruning overtakes every request, so it now takes the first `archived`. The other old ones were not tried again.
+
+**Runs.** *Debug* is a development build from shortly before `a6f925f8`. Four of its runs shared four cores, at a load of 400. *Release* is CI's build from about the same code, so neither has the fixes from bug 160 on.
+
+| Build | Profile, seed | Result |
+|---|---|---|
+| debug | `amnesia` 901, with the old check | **C3 broken** |
+| debug | `cut` 902, `--seconds 1` | **C3 broken.** L8 too, by the check's fault: a cut's file serves as an archive. That led to bug 181 |
+| debug | `heirs` 903, `--seconds 1` | **C3 broken.** H1 too, by the check's fault: it could not parse the motion. H1 holds on the same record now |
+| debug | `disks` 904, `--seconds 1` | **C3 broken.** M8 too, by the check's fault: it voted before the dust had seasoned |
+| release | `cut` 911 | **R8 and C6 broken:** [bug 181](bugs/181-the-archive-failed-its-audit-after-a-cut.md). The same files pass with the fix |
+| release | `heirs` 912; `amnesia` 917 with `--replicas 7` | Void: stopped unjudged, to make room for CI |
+| release | `disks` 913 | H1 broken as in 903, and holds on the same record now. Replicas kept their 4 MB. The gateway pruned, but had 6.6 MB and its alarm |
+| release | `amnesia` 914; `market` 915; `storm` 916 with `--leave` | Nothing was broken |
+| release | `heirs` 921; `amnesia` 923 with `--replicas 7` | Nothing was broken |
+| a development build of `98763e27`, with the fix of 181 | `cut` 922 | R8 and C6 to C8 held. **C3 broken.** So were B4, B6, A11 to A13, A16, A23 and M8, for want of answers: since [bug 169](bugs/README.md) `cut install` leaves a bookmark, and the gateway that is wiped at the end truly said `archived`. The runbook now says to delete it there, and the check does |
+| CI's release build of `c2c0461e`, without that fix | `cut` 922 again, with `--seconds 1` for lack of time | **R8 and C6 broken** by bug 181, and nothing else. The same files pass with the fix |
+
+So **no run of `cut` or `disks` has exited with 0 yet,** and none has had the fixes from bug 187 on.
+
+In the five breaches of C3, all on development builds, payouts went on, but the epoch retired after 125 to 164 s, where the check allows 120. That took 146 to 149 ledger blocks, or a minute at the planned pace, but the starved miner made only 123 to 144 in that time. The limit is unchanged.
+
+After the power cuts, payouts resumed in 5.2, 4.9, 5.6, 3.5, 3.3, 4.6, 5.7 and 3.2 s.
+
+The test of bug 181 failed twice for want of `--genesis`, and has passed five times since.
+
+Not played: `Forfeit`, low and rival cuts, statements by date, a gateway that keeps its limit, archives that operators do not share, and a search of the nodes for keys.
