@@ -72,3 +72,4 @@ All in `bulletin`, unless another target is named. `witnesses.rs` is now `restar
 | in `operating`, `replicas_that_restart_beside_a_dead_one_…` and `after_a_power_cut_status_names_…` | `…_until_t_signers_run`, `…_the_signers_…` | Two signers are down too, or nobody would wait. |
 | six others that used the override to start without a replica; all of `follower` | the same | The override is gone. In `follower` a stand-in answers polls, and confirms nothing. |
 | in `operating`, `…_until_t_signers_run` | the same | It also demands `STALLED`, so that it cannot miss [bug 205](bugs/205-no-status-while-the-log-stood-still.md). |
+| the three `a_confirmed_entry_outlives_…` | the same, and `…_although_one_member_never_had_it` | They stopped the members once three had the entry, yet demanded the alarm of all four. One that lacks it sees no fork. They now wait until all have it, and the new test stages the other case. |

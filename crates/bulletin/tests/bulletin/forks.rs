@@ -21,20 +21,23 @@ async fn assert_forked(before: &[Block], cluster: &Cluster) {
     assert!(halt.is_err() && !reader.is_caught_up(), "a reader went on across the fork");
 }
 
-/// The members come back to a log that has lost a confirmed entry. They stay on their branch, and nothing of the other is shown.
-/// Once the replicas have been emptied, the members give them the true log back.
-async fn assert_outlived(before: &[Block], mut net: Testnet, mut members: Members) {
+/// The members come back to a log that has lost a confirmed entry. The first `holders` of them have it, and stay on their branch.
+/// Nothing of the other is shown. Once the replicas have been emptied, the holders give them the true log back.
+async fn assert_outlived(before: &[Block], mut net: Testnet, mut members: Members, holders: usize) {
     assert_forked(before, &net.cluster).await;
     members.start_all(&net.cluster).await;
     let wiped = members.gateway(&net.cluster).await;
-    until("every member to raise the alarm", || {
-        members.progress().all(|member| matches!(member.doubt(), Some(Doubt::Forked(_))))
+    until("every holder to raise the alarm", || {
+        members.progress().take(holders).all(|member| matches!(member.doubt(), Some(Doubt::Forked(_))))
     })
     .await;
+    let is_astray = |run| members.run(run).last() >= before.len() as u64;
+    until("the others to follow the false branch", || (holders..4).all(is_astray)).await;
     until("the gateway to miss the members", || wiped.progress.doubt().is_some()).await;
     assert!(!wiped.progress.is_caught_up() && wiped.present_within(3).await.is_none());
     members.assert_one_history();
 
+    (holders..4).for_each(|run| members.stop(run));
     net.running().into_iter().for_each(|index| net.kill(index));
     (0..4).for_each(|index| wipe(&net, index));
     net.ignores_the_members = false;
@@ -43,29 +46,48 @@ async fn assert_outlived(before: &[Block], mut net: Testnet, mut members: Member
     members.assert_one_history();
 }
 
-/// Only the members have the confirmed entry then. Gives the log up to it.
-async fn lose_an_entry(net: &mut Testnet, members: &mut Members) -> Vec<Block> {
-    members.start_all(&net.cluster).await;
+/// Gives the log up to the entry.
+async fn confirm_without_the_last_replica(net: &mut Testnet, members: &Members) -> Vec<Block> {
     let gateway = members.gateway(&net.cluster).await;
     make_a_keeper(net, 3, 0).await;
     net.kill(3);
     net.resume(0);
-    let before = members.confirm_an_entry(&gateway, &net.cluster).await;
-    net.kill_all();
-    (0..3).for_each(|index| roll_back(net, index));
-    before
+    members.confirm_an_entry(&gateway, &net.cluster).await
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_confirmed_entry_outlives_the_disks_of_all_replicas_that_had_it() {
+/// Only the members have that entry then.
+fn lose_the_entry(net: &mut Testnet) {
+    net.kill_all();
+    (0..3).for_each(|index| roll_back(net, index));
+}
+
+async fn an_entry_outlives_the_replicas_disks(holders: usize) {
     let mut net = Testnet::new(4);
     let mut members = Members::of(&mut net);
     net.ignores_the_members = true;
     let mut net = found(net).await;
-    let before = lose_an_entry(&mut net, &mut members).await;
+    members.start_all(&net.cluster).await;
+    for run in holders..4 {
+        // With an intact seal, its word for the false branch will count.
+        members.until_sealed().await;
+        members.stop(run);
+    }
+    let before = confirm_without_the_last_replica(&mut net, &members).await;
+    members.until_all_have(&before).await;
     members.stop_all();
+    lose_the_entry(&mut net);
     net.start_all();
-    assert_outlived(&before, net, members).await;
+    assert_outlived(&before, net, members, holders).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_confirmed_entry_outlives_the_disks_of_all_replicas_that_had_it() {
+    an_entry_outlives_the_replicas_disks(4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_confirmed_entry_outlives_those_disks_although_one_member_never_had_it() {
+    an_entry_outlives_the_replicas_disks(3).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -73,7 +95,9 @@ async fn members_that_keep_running_give_old_disks_the_entry_back_and_the_log_goe
     let mut net = Testnet::new(4);
     let mut members = Members::of(&mut net);
     let mut net = found(net).await;
-    let before = lose_an_entry(&mut net, &mut members).await;
+    members.start_all(&net.cluster).await;
+    let before = confirm_without_the_last_replica(&mut net, &members).await;
+    lose_the_entry(&mut net);
     net.start_all();
     let gateway = members.gateway(&net.cluster).await;
     assert!(members.confirm_an_entry(&gateway, &net.cluster).await.starts_with(&before));
@@ -95,6 +119,9 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize), asks_the_members: b
     route.cut(true);
     net.resume(3);
     let before = members.confirm_an_entry(&gateway, &without(&net.cluster, 2)).await;
+    if !asks_the_members {
+        members.until_all_have(&before).await;
+    }
     // They would show the replicas what those have lost.
     members.stop_all();
     drop(gateway);
@@ -109,7 +136,7 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize), asks_the_members: b
     net.start(1);
     until_all_vote(&net, &[0], 2).await;
     if !asks_the_members {
-        return assert_outlived(&before, net, members).await;
+        return assert_outlived(&before, net, members, 4).await;
     }
     until_it_awaits(&net, 1, EVERYONE).await;
     members.start_all(&net.cluster).await;

@@ -157,6 +157,12 @@ impl Members {
         until("the members to catch up", || self.running.keys().all(is_sealed)).await;
     }
 
+    /// A block is confirmed once a quorum has it, so the last member may still lack it.
+    pub async fn until_all_have(&self, log: &[Block]) {
+        let has_it = |member: &Node| member.last() >= log.len() as u64;
+        until("every member to have the entry", || self.running.values().all(has_it)).await;
+    }
+
     /// A later run will take its empty folder for the one that it last worked from, as after an old image of the whole disk.
     pub fn forge_a_seal(&self, run: usize) {
         let [file, folder] = ["seal", "records"].map(|name| self.folder.path().join(format!("{run}/{name}")));
