@@ -74,4 +74,5 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 61 | [Accounts in pages](61-pages.md) | Accounts are numbered as they come, so keys, balances and owners are arrays in pages that snapshots share. |
 | 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. |
 | 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. |
+| 64 | [Where a payout waits](64-waits.md) | A sweep gets one thread that rests on a busy host, and a payout waits for a poll and not for a silent member. Two long stalls are unexplained. |
 | 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. |
