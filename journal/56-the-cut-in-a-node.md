@@ -46,3 +46,11 @@ The outside parser read the exports of all seven tests on real processes, with e
 ## Fault tests that changed
 
 None. The helper `Backup` now copies only the replicas that run, which in the earlier tests is all of them.
+
+## A cut from records with a gap
+
+`the_log_is_cut_before_the_old_committee_is_relieved` failed in one run of about eight, with "no snapshot here leads to block 83". If a checkpoint is signed while its new signers are down, they start from that snapshot,
+and fetch the blocks before it some seconds later. The test destroyed the replicas first, wrote the cut from such a signer, and installed it with no snapshot, which is rightly refused.
+Staged with such a checkpoint, it failed twice in two runs, with the segments `1-48` and `55`. It now waits for whole records before the same faults, and passed twice when so staged.
+
+**Left:** a signer checks its old segments for rot, 2 s each, before it fills a gap, and should do that afterwards. A cut's file takes its blocks from one signer, and could take them from several.

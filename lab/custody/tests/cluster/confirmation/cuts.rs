@@ -102,6 +102,25 @@ async fn await_words(devnet: &Devnet, nodes: &[&str], words: &str) -> Result<()>
     Ok(())
 }
 
+/// A signer that has started from a fetched snapshot gets the blocks before it in the background. Until then, a cut that is
+/// written from its records can be installed only beside a snapshot.
+async fn await_whole_records(devnet: &Devnet, signers: &[&str]) -> Result<()> {
+    for signer in signers {
+        let is_whole = async || {
+            let mut segments = Vec::new();
+            for file in fs::read_dir(devnet.data_dir(signer).join("records/0"))? {
+                let name = file?.file_name().display().to_string();
+                let (first, last) = name.split_once('-').map_or((&*name, None), |(a, b)| (a, Some(b)));
+                segments.extend(first.parse::<u64>().ok().zip(last.unwrap_or(first).parse::<u64>().ok()));
+            }
+            let follows = |first: u64| segments.iter().any(|it| (it.0..=it.1).contains(&(first - 1)));
+            Ok(segments.iter().all(|&(first, _)| first == 1 || follows(first)).then_some(()))
+        };
+        eventually(&format!("{signer} to have every block"), is_whole).await?;
+    }
+    Ok(())
+}
+
 fn copy_genesis(devnet: &Devnet, folder: &str) -> Result<()> {
     fs::create_dir(devnet.dir().join(folder))?;
     for file in ["genesis.toml", "balances.bin"] {
@@ -342,6 +361,7 @@ async fn the_log_is_cut_before_the_old_committee_is_relieved() -> Result<()> {
     };
     let activated = eventually("the activation", is_active).await?;
     await_metric(&devnet, "s5", "follower_position", activated.0 as f64).await?;
+    await_whole_records(&devnet, &NEW).await?;
     wipe(&devnet, &FOUNDING).await?;
 
     let refusal = Stops::of(&devnet, &NEW)?.cut(&devnet, &SPARE, &NEW).unwrap_err();
