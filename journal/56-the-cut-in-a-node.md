@@ -53,4 +53,4 @@ None. The helper `Backup` now copies only the replicas that run, which in the ea
 and fetch the blocks before it some seconds later. The test destroyed the replicas first, wrote the cut from such a signer, and installed it with no snapshot, which is rightly refused.
 Staged with such a checkpoint, it failed twice in two runs, with the segments `1-48` and `55`. It now waits for whole records before the same faults, and passed twice when so staged.
 
-**Left:** a signer checks its old segments for rot, 2 s each, before it fills a gap, and should do that afterwards. A cut's file takes its blocks from one signer, and could take them from several.
+A second reader called that weaker, since the wait moves the fault out of a window in which the product falls short. That window is now [bug 206](bugs/206-a-cut-takes-its-blocks-from-one-signer.md), with a test of its own.

@@ -398,3 +398,37 @@ async fn new_machines_need_only_the_cut_and_a_bookmark_once_the_first_volumes_ar
     devnet.kill("s1").await?;
     finish(&devnet, clients, 1).await
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "no snapshot here leads to block")]
+async fn known_bug_206_a_cut_has_the_blocks_that_only_its_other_members_hold() {
+    cut_from_a_signer_with_a_gap().await.unwrap();
+}
+
+/// The highest stop is that of a signer which has started from a snapshot, and has not yet fetched the blocks before it.
+async fn cut_from_a_signer_with_a_gap() -> Result<()> {
+    let (devnet, clients) = under_load(0).await?;
+    let checkpoint = async || Ok(federation(&devnet)?.unconfirmed_state().await?.signed_checkpoint());
+    eventually("a checkpoint", checkpoint).await?;
+    let records = devnet.data_dir("s4").join("records/0");
+    while records.join("1").exists() {
+        wipe(&devnet, &["s4"]).await?;
+        devnet.start("s4").await?;
+        devnet.await_ready("s4").await?;
+    }
+    await_whole_records(&devnet, &["s4"]).await?;
+    clients.are_served_by(0).await?;
+    let mut stops = Stops::of(&devnet, &OLD[..2])?;
+    await_metric(&devnet, "s4", "follower_position", stops.0[1].0.position.0 as f64 + 2.0).await?;
+    wipe(&devnet, &FOUNDING).await?;
+    for file in fs::read_dir(&records)? {
+        let file = file?;
+        if file.file_name().display().to_string().starts_with("1-") {
+            fs::remove_file(file.path())?;
+        }
+    }
+    stops.0.extend(Stops::of(&devnet, &["s4"])?.0);
+    stops.cut(&devnet, &SPARE, &OLD)?;
+    devnet.start_together(&names(&SPARE))?;
+    finish(&devnet, clients, 1).await
+}
