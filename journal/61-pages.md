@@ -50,7 +50,7 @@ With partitioned filters and indexes, a page takes 27 ms. The store keeps the op
 Twenty million transfers would take the log hours. So the benchmark makes them on the opening state, and gives all nodes that as a bookmark of block 1. All else goes through real processes, and the usual checker judges the history.
 The idle log is that of a second, small federation, since only a genesis file can set Bitcoin's pace.
 
-All runs had 20 million later depositors, 3-of-4 signers, folders in memory, and a host with a load average of 100 to 400. So trust the sizes, and not the times.
+The table's runs had 20 million later depositors, 3-of-4 signers, folders in memory, and a host with a load average of 100 to 400. So trust the sizes, and not the times.
 
 | Run | Peak, MiB | Snapshots, MB | Restart, wiped, s | Longest wait; at a snapshot, ms |
 |---|---|---|---|---|
@@ -62,5 +62,8 @@ All runs had 20 million later depositors, 3-of-4 signers, folders in memory, and
 The second run's wait of 5.9 s is unexplained. Its load began as soon as the dust had settled, so the gateway may still have been indexing. The later runs wait for that and had no such wait, but needed under a second for it.
 The dust cost a signer 8 MiB in the second run, and 25 in the last.
 Snapshots grow by 2.2 MB each with the requests that the state remembers, until those expire. Those are not in pages, and nor are coins. With addresses, a restart is mostly the signer's table.
+
+One later run, `bench growth --rotations 1 --snapshots 1` at `59b84f68`, had its folders on a disk, and 16 vCPUs of a host that ran only one other benchmark. **We killed it at our limit of 316 s, ten seconds into the checker, so it gave no report and no verdict.**
+By its progress lines, signers had 885 MiB before the dust, and had reached 900 after the snapshot, which wrote 11.3 MB. The million deposits took 26 s to send and 27 to list. From the restart, through the wipe, to the checker's start took 12 s.
 
 Coins were already in a snapshot only once, since the new fees removed the second pool.
