@@ -899,7 +899,7 @@ All 25 new falsifications were noticed, and so were the old ones of U1, A14, M9 
 | a development build of `98763e27`, with the fix of 181 | `cut` 922 | R8 and C6 to C8 held. **C3 broken.** So were B4, B6, A11 to A13, A16, A23 and M8, for want of answers: since [bug 169](bugs/README.md) `cut install` leaves a bookmark, and the gateway that is wiped at the end truly said `archived`. The runbook now says to delete it there, and the check does |
 | CI's release build of `c2c0461e`, without that fix | `cut` 922 again, with `--seconds 1` for lack of time | **R8 and C6 broken** by bug 181, and nothing else. The same files pass with the fix |
 
-So **no run of `cut` or `disks` has exited with 0 yet,** and none has had the fixes from bug 187 on.
+So none of these runs of `cut` or `disks` exited with 0, and none had the fixes from bug 187 on. [Later ones](#the-promises-after-the-last-fixes) did.
 
 In the five breaches of C3, all on development builds, payouts went on, but the epoch retired after 125 to 164 s, where the check allows 120. That took 146 to 149 ledger blocks, or a minute at the planned pace, but the starved miner made only 123 to 144 in that time. The limit is unchanged.
 
@@ -908,3 +908,26 @@ After the power cuts, payouts resumed in 5.2, 4.9, 5.6, 3.5, 3.3, 4.6, 5.7 and 3
 The test of bug 181 failed twice for want of `--genesis`, and has passed five times since.
 
 Not played: `Forfeit`, low and rival cuts, statements by date, a gateway that keeps its limit, archives that operators do not share, and a search of the nodes for keys.
+
+## The promises after the last fixes
+
+One who wrote none of the code ran the check on CI's release build of `59b84f68`, with new seeds. The six runs shared ten cores. Each was run once and exited with 0, and none was void. The recorder was at most 1.0 s late.
+
+| Profile, seed | Promises that held | Broken | Requests | Longest wait | Longest stall of the log | Payouts resumed after the power cut in |
+|---|---|---|---|---|---|---|
+| `cut` 1931, `--seconds 1` | 81 | none | 2,547 | 15.6 s | 4.4 s | 3.2 s |
+| `disks` 1932, `--seconds 1` | 78 | none | 2,646 | 4.4 s | 17.3 s | 3.5 s |
+| `heirs` 1933, `--seconds 1` | 80 | none | 4,240 | 5.4 s | 11.0 s | 3.4 s |
+| `amnesia` 1934 | 79 | none | 3,780 | 21.9 s | 20.0 s | |
+| `market` 1935 | 78 | none | 2,346 | 17.4 s | 4.4 s | |
+| `storm` 1936 | 75 | none | 2,363 | 16.2 s | 2.8 s | |
+
+Together they gave evidence for 83 promises. F6 had none, since no run had `--parts`, and the check does not judge the other 51. No run had `--tamper`. C6 held in `cut`, but [bug 206](bugs/206-a-cut-takes-its-blocks-from-one-signer.md) still breaks it.
+
+These tests were only read.
+
+| Changed test | Verdict |
+|---|---|
+| the three `a_confirmed_entry_outlives_…`, in `0849d661` | As strict. They keep their faults and assertions, and a new test stages the member that never had the entry, though not beside a lying replica |
+| `the_log_is_cut_before_the_old_committee_is_relieved`, in `0048b47c` | **Weaker.** Its new wait moves the loss of the replicas out of a window in which C6 fails. Only replicas fill a signer's gap, so the gap then stays, in the cut's file too |
+| `known_bug_206_…`, in `172864af` | It takes that window over, by deleting the fetched blocks, and outside a handover. It expects the refusal to install, so **no test shows that service resumes after such a cut,** with a snapshot. Its loop of wipes has no bound, and a failure to draft could give the same words as the refusal |
