@@ -46,7 +46,7 @@ pub(super) async fn catch_up(node: &Node, at_least: MemberState) -> MemberState 
         answers.iter().for_each(|answers| check(node, &confirmers, answers, &mut claims));
 
         // A later block than the application has applied may name other committees.
-        let height = node.log.certified().map_or(0, |record| record.height());
+        let height = node.certified_height();
         let end = confirmers.position.min(confirmers.base + height);
         let state_of = |key: &[u8; 32]| claims.get(key).filter(|it| it.position <= end).map(|it| it.state);
         let missing = Vec::from_iter(confirmers.members().filter(|(_, key)| state_of(key).is_none()));
