@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use bulletin::Preset;
+use bulletin::{Preset, Timing};
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
@@ -68,4 +68,19 @@ async fn distant_replicas_that_start_together_all_get_a_link_to_each_other() {
         pairs.values().all(|calls| calls.lock().unwrap().is_linked)
     })
     .await;
+}
+
+/// A leader that lacks links gets too few votes for its block, and no read is served until a later block takes that height.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_failed_call_is_made_again_however_long_the_timeouts_are() {
+    let (mut net, calls) = (Testnet::new(2), Arc::<Mutex<Calls>>::default());
+    let endless = Timing { leader_timeout_ms: 500_000, view_timeout_ms: 600_000, ..Preset::OneSite.timing() };
+    let counted = Arc::clone(&calls);
+    net.setups[0].config.timing = Some(endless);
+    net.setups[0].cluster.replicas[1].peer_address = relay::listen(move |_hung_up| {
+        counted.lock().unwrap().failed += 1;
+        async { Ok(()) }
+    });
+    net.start(0);
+    until("a second call", || calls.lock().unwrap().failed >= 2).await;
 }
