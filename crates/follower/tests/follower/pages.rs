@@ -132,6 +132,25 @@ async fn a_node_fetches_only_its_bad_page_and_without_a_source_believes_no_snaps
     assert_eq!(site.recover(site.node("alone"), &[&liar]).await.unwrap().state().position(), Position(0));
 }
 
+/// At first the node reaches no replica, and so can replay nothing, as if the log were pruned.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_whose_page_nobody_gives_is_kept_for_a_later_start_and_hides_no_bookmark() {
+    let (site, _replica, snapshot, [_, two]) = crowd().await;
+    let first = patiently(site.follow(unconfirmed()).await.next()).await.unwrap();
+    site.afresh().save_bookmark(&Snapshot { state: first.state, hash: first.hash }).unwrap();
+    snapshot.save(&site.path("n")).unwrap();
+    fs::write(file_of(&site, "n", &two), rotten(&two)).unwrap();
+
+    let (mut config, nowhere) = (follower::Config::new("genesis.toml"), service::free_ports(1).unwrap());
+    config.replicas.insert("b1".into(), nowhere.address(0).to_string());
+    let cut_off = config.load(site.path("config.toml")).unwrap();
+    let alone = patiently(Follower::start(&cut_off, site.node("n"))).await.unwrap().state();
+    assert_eq!(alone.position(), Position(1));
+    let (whole, _) = source(&snapshot, &[(&two, two.bytes())]).await;
+    let helped = site.recover(site.node("n"), &[&whole]).await.unwrap().state();
+    assert!(helped.snapshot() == snapshot.state.snapshot());
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_snapshot_writes_only_the_pages_that_the_folder_lacks_and_deletes_those_that_nothing_names() {
     let (site, _replica, snapshot, [one, two]) = crowd().await;
