@@ -119,16 +119,26 @@ async fn export(
     until: Option<Position>,
 ) -> anyhow::Result<()> {
     let federation = Federation::load(genesis)?;
-    let Exported { position, growing } = federation.export(until, out).await?;
+    let exported @ Exported { position, growing, .. } = federation.export(until, out).await?;
+    let confirmed_to = federation.confirmed_in(&exported).await;
     let (id, bytes, out) = (federation.genesis.id, out.metadata()?.len(), out.to_string_lossy());
     if !growing {
         eprintln!("The log stands still, or too few replicas answer. Those that do not may have more of it.");
     }
     if format.json {
-        let saved = json!({ "federation_id": id, "position": position, "growing": growing, "out": out, "bytes": bytes });
+        let saved = json!({
+            "federation_id": id, "position": position, "confirmed_to": confirmed_to, "growing": growing, "out": out, "bytes": bytes
+        });
         println!("{saved}");
     } else {
         println!("Saved positions 1 to {position} in {out} ({bytes} bytes).");
+        match confirmed_to {
+            Some(last) if last == position => println!("The members confirm all of them."),
+            Some(last) => println!("UNCONFIRMED: the members are not seen to have those after {last}."),
+            None => println!(
+                "UNCONFIRMED: `custody audit --log` tells how many of them the members have confirmed."
+            ),
+        }
     }
     Ok(())
 }

@@ -201,6 +201,14 @@ impl Progress {
         }
     }
 
+    /// The same, and it waits a moment for that. It gives the last block that is then known to be confirmed.
+    pub async fn confirmed_soon(&self, position: Position) -> Position {
+        const WAIT: Duration = Duration::from_secs(3);
+        self.want_confirmed(position);
+        let _ = tokio::time::timeout(WAIT, self.confirmations().wait_for(|it| *it >= position)).await;
+        self.confirmed()
+    }
+
     /// Waits for a confirmed position that covers all that was confirmed when this was called. A follower of unconfirmed blocks
     /// asks only the replicas, and gives one that covers all that was final. Cancel-safe.
     pub async fn present(&self) -> Position {

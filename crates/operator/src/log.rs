@@ -19,9 +19,6 @@ use crate::scratch::{Scratch, needs_another_release};
 /// The longest silence. Reading a long log may take any time, so long as blocks keep coming.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(15);
 
-/// How long a command waits for the members, before it calls what it has read unconfirmed.
-const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(3);
-
 /// What a command has read from the log, and whether that is confirmed.
 #[derive(Serialize)]
 pub struct Marked<T> {
@@ -112,11 +109,7 @@ impl Log {
 
     /// Whether the members confirm the last block that was read. It waits a moment for that.
     pub async fn is_confirmed(&self) -> bool {
-        let (progress, position) = (self.follower.progress(), self.state.position());
-        progress.want_confirmed(position);
-        let mut confirmations = progress.confirmations();
-        let confirmed = confirmations.wait_for(|confirmed| *confirmed >= position);
-        timeout(CONFIRMATION_PATIENCE, confirmed).await.is_ok_and(|seen| seen.is_ok())
+        self.follower.progress().confirmed_soon(self.state.position()).await >= self.state.position()
     }
 
     /// Adds to something that was read from this log whether it is confirmed.

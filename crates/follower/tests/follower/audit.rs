@@ -3,11 +3,11 @@
 use std::{fs, time::Duration};
 
 use federation::{Checkpoint, Digest, Position, Statement};
-use follower::{EpochView, Error, audit};
+use follower::{EpochView, Error, Exported, audit};
 
 use crate::{
     member::Member,
-    site::{Site, patiently},
+    site::{Site, patiently, until},
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -74,4 +74,24 @@ async fn an_audit_does_not_go_on_in_another_branch_that_starts_at_its_next_block
     bulletin::export::write(&cluster, next..=next, &file, Duration::from_secs(60)).await.unwrap();
     let report = audit::exports(&site.federation, &[&file], Some(&progress)).unwrap();
     assert!(report.failure.is_some_and(|it| it.to_string().contains("audited before")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_is_called_confirmed_only_once_the_members_have_its_very_blocks() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let exported = site.federation.export(None, &site.path("export")).await.unwrap();
+    let first_answer_but = async |unwanted| loop {
+        if let Some(last) = site.federation.confirmed_in(&exported).await.filter(|it| Some(*it) != unwanted) {
+            break last;
+        }
+    };
+    assert_eq!(patiently(first_answer_but(None)).await, Position(0));
+
+    let mut member = site.follow(site.signer("founder")).await;
+    until(&mut member, |update| update.state.position() > exported.position).await.unwrap();
+    tokio::spawn(async move { while member.next().await.is_ok() {} });
+    assert_eq!(patiently(first_answer_but(Some(Position(0)))).await, exported.position);
+    assert_eq!(site.federation.confirmed_in(&Exported { hash: [9; 32], ..exported }).await, None);
 }
