@@ -76,3 +76,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. |
 | 64 | [Where a payout waits](64-waits.md) | A sweep gets one thread that rests on a busy host, and a payout waits for a poll and not for a silent member. Two long stalls are unexplained. |
 | 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. |
+| 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. |

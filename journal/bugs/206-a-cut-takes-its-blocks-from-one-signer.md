@@ -1,11 +1,12 @@
-# 206. A cut takes its blocks from one signer
+# 206. A cut took its blocks from one signer
 
-**Open.** `known_bug_206` shows it.
+**Status:** fixed. No release had it.
 
-A signer that starts from a fetched snapshot gets the blocks before it later, and only from replicas. If those are all lost first, the gap stays. A cut that is drafted from its records then holds only the blocks after the gap,
-although other members have the rest.
+**How it showed.** A signer that starts from a fetched snapshot gets the blocks before it later, and only from replicas. If those were all lost first, a cut that was drafted from its records held only the blocks after the gap,
+although other members had the rest, and nothing said so. Every node then needed a snapshot to install it, and an audit from genesis had no source for the earlier blocks.
 
-No balance or withdrawal is lost. But every node needs a snapshot or a bookmark to install that cut, and an audit from genesis has no source for the earlier blocks, unless they were archived.
-Until this is fixed, have a member with whole records draft the cut, if its stop is as high as any.
+**Fix.** `cut check`, which every approving custodian runs, adds to the file the blocks that it lacks and that custodian's signer holds. `cut new`, `check` and `finish` say what is still lacking.
+Signers fill gaps before they search for rot. [Entry 68](../68-mending-known-faults.md) has the options.
 
-**The fix to try.** Let `cut new` take blocks from several members' records. A signer should also fill gaps before it checks its old segments for rot, which takes 2 s each.
+**Tests.** `a_cut_gets_the_blocks_that_only_its_other_members_hold`, `service_resumes_from_a_snapshot_after_a_cut_that_nobody_has_filled`, `each_member_adds_the_blocks_that_it_holds_…`, `records_of_another_branch_add_nothing_to_a_cut`
+and `a_gap_is_filled_before_the_search_for_rot`.

@@ -142,7 +142,7 @@ The costs here are summaries, and most have not been measured.
 | 188 | [A restore in place kept a signer's seal intact](188-a-restore-in-place-kept-the-seal.md) | fixed | `chown -R` on a stopped signer's records breaks its seal too. |
 | 189 | [A late member did not end the wait for a dead replica](189-a-late-member-did-not-end-the-wait.md) | fixed | None. |
 | 205 | [`status` failed while the log stood still](205-no-status-while-the-log-stood-still.md) | fixed | None. |
-| 206 | [A cut takes its blocks from one signer](206-a-cut-takes-its-blocks-from-one-signer.md) | open | |
+| 206 | [A cut took its blocks from one signer](206-a-cut-takes-its-blocks-from-one-signer.md) | fixed | Each member's check adds the blocks that it holds. |
 | 207 | [A last block without its certificate](207-a-last-block-without-its-certificate.md) | partly fixed | It counts once anyone has shown the certificate. |
 | 154 | [A stopped replica let go of its folder early](154-a-stopped-replica-let-go-of-its-folder-early.md) | fixed | The engine holds the lock until its threads have ended. |
 | 145 | [A restarted gateway repeated an unconfirmed decision](145-an-unconfirmed-decision-was-repeated.md) | fixed | One more read of the index for a repeated request. |
@@ -160,6 +160,8 @@ The costs here are summaries, and most have not been measured.
 | 181 | [The archive failed its audit after a cut](181-the-archive-failed-its-audit-after-a-cut.md) | fixed | None. |
 | 193 | [Requests that lacked coins had the reserve spent in a spike](193-a-lack-of-coins-spent-the-reserve.md) | fixed | With a thin reserve, a withdrawal that needs many merges waits for lower fees. |
 | 200 | [In an idle federation, a vanished committee looked present for five minutes](200-a-vanished-committee-looked-present.md) | fixed | Members report at the usual pace while an old key has free coins. |
+| 230 | [A rotten page cost a node every snapshot](230-a-rotten-page-cost-every-snapshot.md) | fixed | They are kept until the page can be had. |
+| 231 | [An export did not say which of its blocks were confirmed](231-an-export-did-not-say-what-was-confirmed.md) | fixed | An export takes up to 13 s longer. |
 
 ## What the fixes cost together
 

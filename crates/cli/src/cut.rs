@@ -67,7 +67,7 @@ enum Command {
         #[arg(long, value_name = "FILE", default_value = "draft.cut")]
         out: PathBuf,
     },
-    /// Check a draft or a finished cut, and show it.
+    /// Check a draft or a finished cut, and show it. With a signer's --config, it first adds the blocks that the file lacks.
     Check {
         cut: PathBuf,
         #[command(flatten)]
@@ -122,13 +122,16 @@ struct Start {
 }
 
 impl Start {
+    fn signer(&self, passphrase: &PassphraseFile) -> Result<Option<OwnSigner>> {
+        let file = self.config.as_ref().filter(|file| load::<signer::Config>(file).is_ok());
+        file.map(|file| own_signer(file, passphrase)).transpose()
+    }
+
     fn federation(self, passphrase: &PassphraseFile) -> Result<Federation> {
-        match self.config {
-            None => Ok(Federation::load(&self.genesis)?),
-            Some(file) if load::<signer::Config>(&file).is_ok() => {
-                Ok(own_signer(&file, passphrase)?.federation)
-            }
-            Some(file) => operator::config::federation_with_snapshots_of(&file),
+        match (self.signer(passphrase)?, self.config) {
+            (Some(signer), _) => Ok(signer.federation),
+            (None, Some(file)) => operator::config::federation_with_snapshots_of(&file),
+            (None, None) => Ok(Federation::load(&self.genesis)?),
         }
     }
 }
@@ -167,7 +170,10 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
             let draft = Draft { stops, replicas: replicas.read()?, rules: rules.map(Rules) };
             format.print(&draft.write(&own_signer(&config, &passphrase)?, &out)?)
         }
-        Command::Check { cut, start } => format.print(&cut::check(&start.federation(&passphrase)?, &cut)?),
+        Command::Check { cut, start } => format.print(&match start.signer(&passphrase)? {
+            Some(signer) => signer.check(&cut)?,
+            None => cut::check(&start.federation(&passphrase)?, &cut)?,
+        }),
         Command::Approve { draft, id, instead_of, genesis, key, out } => {
             let (federation, cut) = (files::read_genesis(&genesis)?.id, follower::cut::read(&draft)?.cut);
             let summary = Summary::unchecked(federation, cut.clone());

@@ -73,7 +73,8 @@ pub enum Error {
     NoCutFile(PathBuf),
     #[error(
         "no snapshot here leads to block {0} of the cut's branch: the blocks between are not in the records, the cut's file or the archive. \
-         Give a node's --config, or copy the folder `bookmarks` from a machine where the cut is installed"
+         Have a member add them with `custody cut check --config signer.toml`, give a node's --config, or copy the folder \
+         `bookmarks` from a machine where the cut is installed"
     )]
     NoWayTo(Position),
     #[error("{}: {bad}", file.display())]

@@ -98,9 +98,7 @@ impl Folder {
         let (mut own, records) = (federation.clone(), Records::at(&self.path));
         own.borrowed = vec![(self.path.join(crate::snapshots::FOLDER), self.signer)];
         let (supposed, anchor) = (own.supposing(&file)?, records.anchor()?);
-        // Its own records may go further back than the file, but may also lead elsewhere.
-        let replayed = supposed.replay_to(file.last_kept(), None);
-        let (parent, start) = replayed.or_else(|_| supposed.replay_to(file.last_kept(), Some(&records)))?;
+        let (parent, start) = supposed.replay_beside(file.last_kept(), &records)?;
         supposed.check_cut(&file, &parent.state)?;
 
         let opening = Snapshot { state: Arc::new(own.opening_state()?), hash: [0; 32] };
@@ -122,9 +120,8 @@ impl Folder {
         let mut snapshots = self.snapshots(&opening.state)?.map(|snapshot| snapshot.anchor());
         let snapshots_to =
             snapshots.find(|it| *it == start || is_kept(it)).map_or(Position(0), |it| it.position);
-        let (volume, last_kept) = (parent.state.volume(), parent.anchor());
-        let own_last = records.read(volume.number, last_kept.position.since(volume.base)).next();
-        let reached = own_last.filter(|record| record.to_block().hash == last_kept.hash).map(|_| last_kept);
+        let reached =
+            Some(parent.anchor()).filter(|last_kept| records.has(parent.state.volume(), *last_kept));
         let records_to = reached.or(anchor.filter(is_kept)).map_or(snapshots_to, |block| block.position);
         Ok(Some((file, Accepted { parent: parent.clone(), snapshots_to, records_to })))
     }

@@ -10,11 +10,11 @@ use std::{
 };
 
 use bulletin::{
-    Block, Hash,
+    Block, Hash, Record,
     export::{Header, Part},
 };
 use federation::{
-    Digest,
+    Digest, Position, State, Volume,
     cut::{Cut, SignedCut},
 };
 
@@ -79,6 +79,25 @@ impl CutFile {
     pub fn part(&self, namespace: &Hash, from: u64) -> Option<&Part> {
         let fits = |header: &Header| header.namespace == *namespace && *header.heights.start() <= from;
         self.volumes.iter().find(|(header, _)| fits(header)).map(|(_, part)| part)
+    }
+
+    /// The volumes whose start it lacks, newest first, each with the last block that it lacks. `parent` is the state after the last
+    /// block that it keeps. An earlier cut's file has the volumes of earlier terms.
+    pub fn gaps<'a>(&'a self, parent: &'a State) -> impl Iterator<Item = (&'a Volume, Anchor)> {
+        let ends = parent.volumes().rev().map(|next| Anchor { position: next.base, hash: next.parent.0 });
+        let volumes = parent.volumes().rev().take_while(|volume| volume.base >= parent.term_start());
+        let lacking = volumes.zip([self.last_kept()].into_iter().chain(ends));
+        lacking
+            .map(|(volume, end)| (&**volume, self.block_before(volume).unwrap_or(end)))
+            .filter(|(volume, last)| last.position > volume.base)
+    }
+
+    /// The parent of the first block that it has of this volume.
+    fn block_before(&self, volume: &Volume) -> Option<Anchor> {
+        let mut input = self.part(&volume.namespace.0, u64::MAX)?.open().ok()?;
+        Header::read(&mut input).ok()?;
+        let Block { height, parent, .. } = Record::read(&mut input).ok()?.to_block();
+        Some(Anchor { position: Position(volume.base.0.checked_add(height.checked_sub(1)?)?), hash: parent })
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the operators' commands do to make a cut's file, to check it, and to put it in place.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, BufWriter, Seek, Write},
     num::NonZero,
@@ -10,7 +11,7 @@ use std::{
 };
 
 use bulletin::export::{Header, Part};
-use federation::{Key, Position, Volume, cut::SignedCut};
+use federation::{Key, Position, State, Volume, cut::SignedCut};
 
 use super::{
     file::{CutFile, head},
@@ -50,43 +51,82 @@ pub fn write(
 ) -> Result<(), Error> {
     let last_kept = Anchor { position: signed.cut.position, hash: signed.cut.hash.0 };
     let state = state_at(federation, data_dir, signer, last_kept)?.state;
-    let (records, drafts) = (Records::at(data_dir), Drafts::beside(path)?);
-    let (mut parts, mut end) = (Vec::new(), last_kept.position);
-    // An earlier cut's file has what came before that.
-    let is_of_this_term = |it: &&Arc<Volume>| it.base >= state.term_start();
-    for volume in state.volumes().rev().take_while(is_of_this_term).take(u8::MAX.into()) {
-        let part = drafts.file(&volume.number.to_string());
-        if export(&records, volume, end.since(volume.base), &part)
-            .map_err(|error| Error::file(path, error))?
-        {
-            parts.insert(0, Part { bytes: part.metadata()?.len(), ..Part::whole(part) });
-        }
-        end = volume.base;
+    let (file, drafts) =
+        (CutFile { path: path.into(), signed: signed.clone(), volumes: Vec::new() }, Drafts::beside(path)?);
+    let parts = gather(&file, &state, &Records::at(data_dir), &drafts);
+    let whole = parts.and_then(|parts| assemble(signed, &parts, &drafts));
+    drafts.publish(&whole.map_err(|error| Error::file(path, error))?)
+}
+
+/// Adds to a cut's file the earlier blocks that this signer's records hold, and says whether there were any. No signature covers the
+/// blocks, so the cut keeps its id. The file changes only if the fuller one passes its [check](parent).
+pub fn fill(federation: &Federation, data_dir: &Path, path: &Path) -> Result<bool, Error> {
+    let (file, records) = (Arc::new(CutFile::open(path)?), Records::at(data_dir));
+    let supposed = federation.supposing(&file)?;
+    let Ok((Snapshot { state, .. }, _)) = supposed.replay_beside(file.last_kept(), &records) else {
+        return Ok(false);
+    };
+    if !file.gaps(&state).any(|(volume, last)| records.has(volume, last)) {
+        return Ok(false);
     }
-    assemble(signed, &parts, path)
+    let drafts = Drafts::beside(path)?;
+    let fuller = gather(&file, &state, &records, &drafts).and_then(|it| assemble(&file.signed, &it, &drafts));
+    let fuller = fuller.map_err(|error| Error::file(path, error))?;
+    let is_better = fuller.metadata()?.len() > path.metadata()?.len() && parent(federation, &fuller).is_ok();
+    if is_better { drafts.publish(&fuller).map(|()| true) } else { Ok(false) }
+}
+
+/// The last block of its term that neither a cut's file nor the archive holds. `parent` is the state after the last that it keeps.
+pub fn last_lacking(federation: &Federation, path: &Path, parent: &State) -> Result<Option<Position>, Error> {
+    let file = CutFile::open(path)?;
+    let gap = file.gaps(parent).find(|(volume, _)| !federation.archive_path(volume).exists());
+    Ok(gap.map(|(_, last)| last.position))
 }
 
 /// Writes a file with the blocks of `draft`, and with this cut and these signatures. It checks nothing.
 pub fn reseal(draft: &Path, signed: &SignedCut, path: &Path) -> Result<(), Error> {
-    assemble(signed, &Vec::from_iter(CutFile::open(draft)?.volumes.into_iter().map(|(_, part)| part)), path)
-}
-
-fn assemble(signed: &SignedCut, parts: &[Part], path: &Path) -> Result<(), Error> {
+    let parts = Vec::from_iter(CutFile::open(draft)?.volumes.into_iter().map(|(_, part)| part));
     let drafts = Drafts::beside(path)?;
-    let write = || {
-        let mut file = File::create(drafts.file("cut"))?;
-        file.write_all(&head(signed, parts.len() as u8))?;
-        parts.iter().try_for_each(|part| {
-            file.write_all(&part.bytes.to_be_bytes())?;
-            io::copy(&mut part.open()?, &mut file).map(drop)
-        })
-    };
-    write().map_err(|error| Error::file(path, error))?;
-    drafts.publish(&drafts.file("cut"))
+    drafts.publish(&assemble(signed, &parts, &drafts).map_err(|error| Error::file(path, error))?)
 }
 
-/// Exports the unbroken run of records that ends with a certificate for the `last` block, and says whether there is one.
-fn export(records: &Records, volume: &Volume, last: u64, path: &Path) -> io::Result<bool> {
+/// A file's exports, each begun as early as the records allow.
+fn gather(file: &CutFile, parent: &State, records: &Records, drafts: &Drafts) -> io::Result<Vec<Part>> {
+    let held =
+        |volume: &Arc<Volume>| Some((volume.number, file.part(&volume.namespace.0, u64::MAX)?.clone()));
+    let mut parts = BTreeMap::from_iter(parent.volumes().filter_map(held));
+    for (volume, last) in file.gaps(parent).filter(|(volume, last)| records.has(volume, *last)) {
+        let path = drafts.file(&volume.number.to_string());
+        if export(records, volume, last.position.since(volume.base), parts.get(&volume.number), &path)? {
+            parts.insert(volume.number, Part { bytes: path.metadata()?.len(), ..Part::whole(path) });
+        }
+    }
+    let too_many = parts.len().saturating_sub(u8::MAX.into());
+    Ok(parts.into_values().skip(too_many).collect())
+}
+
+fn assemble(signed: &SignedCut, parts: &[Part], drafts: &Drafts) -> io::Result<PathBuf> {
+    let mut file = File::create(drafts.file("cut"))?;
+    file.write_all(&head(signed, parts.len() as u8))?;
+    for part in parts {
+        file.write_all(&part.bytes.to_be_bytes())?;
+        io::copy(&mut part.open()?, &mut file)?;
+    }
+    Ok(drafts.file("cut"))
+}
+
+/// Exports the unbroken run of records that leads to the block at height `last`, and says whether there is one. The `rest` of the volume
+/// follows it, or else the records up to that block's certificate.
+fn export(
+    records: &Records,
+    volume: &Volume,
+    last: u64,
+    rest: Option<&Part>,
+    path: &Path,
+) -> io::Result<bool> {
+    let mut rest = rest.map(Part::open).transpose()?;
+    let header = rest.as_mut().map(Header::read).transpose().map_err(io::Error::other)?;
+    let end = header.map_or(last, |header| *header.heights.end());
     let (mut file, mut heights) = (BufWriter::new(File::create(path)?), 0..0);
     for record in records.all_from(volume.number, 1) {
         if record.height() != heights.end {
@@ -94,12 +134,13 @@ fn export(records: &Records, volume: &Volume, last: u64, path: &Path) -> io::Res
             file.rewind()?;
             file.get_ref().set_len(0)?;
             file.write_all(
-                &Header { namespace: volume.namespace.0, heights: heights.start..=last }.to_bytes(),
+                &Header { namespace: volume.namespace.0, heights: heights.start..=end }.to_bytes(),
             )?;
         }
         heights.end = record.height() + 1;
         file.write_all(&record.frame())?;
-        if record.height() >= last && record.certified().is_some() {
+        if record.height() >= last && (rest.is_some() || record.certified().is_some()) {
+            rest.map(|mut rest| io::copy(&mut rest, &mut file)).transpose()?;
             return file.flush().map(|()| heights.contains(&last));
         }
     }

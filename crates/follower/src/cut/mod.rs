@@ -25,7 +25,7 @@ use federation::{
 use self::file::CutFile;
 pub use self::{
     file::read_exported,
-    make::{install, is_ancestor, parent, read, reseal, state_at, verify, write},
+    make::{fill, install, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},
     stop::{freeze, stop_in},
 };
 use crate::{Error, Federation, anchor::Anchor};

@@ -40,6 +40,15 @@ impl Federation {
         }
     }
 
+    /// The same, from the files if they will do. A signer's records may go further back, but may also lead elsewhere.
+    pub(super) fn replay_beside(
+        &self,
+        target: Anchor,
+        records: &Records,
+    ) -> Result<(Snapshot, Anchor), Error> {
+        self.replay_to(target, None).or_else(|_| self.replay_to(target, Some(records)))
+    }
+
     /// Goes on to `end`, or as far as the files extend `tip`.
     pub(super) fn replay(
         &self,

@@ -146,9 +146,13 @@ async fn tend(
     let volumes = federation.volumes();
     // What came before these rules, or lies in the operator's archive, is kept there.
     let is_kept = |volume: &&Volume| volume.rules == RULES && federation.archived(volume).is_none();
-    for volume in
-        volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it).filter(is_kept)
-    {
+    let kept = volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it);
+    let kept = Vec::from_iter(kept.filter(is_kept));
+    // A cut needs the gaps filled, and the search for rot is slow. A gap that ends in rot is filled after it.
+    for volume in &kept {
+        let _tried_again_below = fill_gaps(federation, records, volume).await;
+    }
+    for volume in kept {
         let (end, number) = (federation.ordered_end(volume), volume.number);
         for Segment { first, last, .. } in records.newest_first(number)? {
             let own = records.clone();
@@ -169,13 +173,18 @@ async fn tend(
                 sleep(CHECK_PAUSE).await;
             }
         }
-        loop {
-            let own = records.clone();
-            let Some(gap) = blocking(move || last_gap(&own, number, end)).await? else { break };
-            fetch(federation, records, volume, gap).await?;
-        }
+        fill_gaps(federation, records, volume).await?;
     }
     Ok(())
+}
+
+async fn fill_gaps(federation: &Federation, records: &Records, volume: &Volume) -> Result<(), Error> {
+    let (end, number) = (federation.ordered_end(volume), volume.number);
+    loop {
+        let own = records.clone();
+        let Some(gap) = blocking(move || last_gap(&own, number, end)).await? else { return Ok(()) };
+        fetch(federation, records, volume, gap).await?;
+    }
 }
 
 /// Blocks that are missing.

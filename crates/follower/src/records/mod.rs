@@ -16,6 +16,7 @@ use std::{
 };
 
 use bulletin::{Certified, Record};
+use federation::Volume;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -108,7 +109,7 @@ impl Records {
     /// A volume's records from this height on, up to the first that is missing or cannot be read. It blocks.
     pub fn read(&self, volume: u64, from: u64) -> impl Iterator<Item = Record> + use<> {
         let damage = Arc::clone(&self.damage);
-        self.all_from(volume, from).zip(from..).map_while(move |(record, height)| {
+        self.all_from(volume, from).zip(from..=u64::MAX).map_while(move |(record, height)| {
             if record.height() != height {
                 damage.notify_one();
             }
@@ -125,6 +126,12 @@ impl Records {
             Some(run)
         };
         std::iter::from_fn(next_run).flatten()
+    }
+
+    /// Whether they hold this very block of a volume. It blocks.
+    pub fn has(&self, volume: &Volume, block: Anchor) -> bool {
+        let own = self.read(volume.number, block.position.since(volume.base)).next();
+        own.is_some_and(|record| record.to_block().hash == block.hash)
     }
 
     /// Consecutive records of one segment, which start as soon after this height as any do.

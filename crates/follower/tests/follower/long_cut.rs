@@ -169,6 +169,46 @@ async fn a_new_machine_needs_only_what_install_has_left_on_one_with_the_archive(
     log.take(log.site.node("new")).await;
 }
 
+/// The drafter has only the end of the log, a second member only the middle, and a third only the start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_member_adds_the_blocks_that_it_holds_until_a_cut_reaches_back_to_genesis() {
+    let (log, read) = (Log::new(300), |path: &PathBuf| fs::read(path).unwrap());
+    let whole = log.write("whole");
+    log.keep(200..300);
+    let file = log.write("draft");
+    for (places, adds, lacks) in [
+        (0..120, false, Some(200)),
+        (100..250, true, Some(100)),
+        (100..300, false, Some(100)),
+        (0..120, true, None),
+        (0..300, false, None),
+    ] {
+        log.keep(places);
+        assert_eq!(cut::fill(&log.federation(), &log.site.path("signer"), &file).unwrap(), adds);
+        let lacking = cut::last_lacking(&log.federation(), &file, &log.tip.state).unwrap();
+        assert_eq!(lacking, lacks.map(Position));
+        assert_eq!(matches!(cut::verify(&log.site.afresh(), &file), Err(Error::NoWayTo(_))), lacks.is_some());
+    }
+    assert!(read(&file) == read(&whole));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_of_another_branch_add_nothing_to_a_cut() {
+    let mut log = Log::new(300);
+    log.keep(150..300);
+    let (file, mut other) = (log.write("draft"), Forgery::new(log.tip.state.id().0, &log.site.key.0));
+    let before = fs::read(&file).unwrap();
+    (1_001..=1_150).for_each(|time| _ = other.push(time, &[]));
+    // At first only their start is false, and they end with the very block that the file lacks.
+    for false_ones in [100, 150] {
+        let frames = &mut &other.frames()[..];
+        log.records[..false_ones].fill_with(|| Record::read(frames).unwrap());
+        log.keep(0..150);
+        assert!(!cut::fill(&log.federation(), &log.site.path("signer"), &file).unwrap());
+        assert!(fs::read(&file).unwrap() == before);
+    }
+}
+
 /// Signers and replicas drop the blocks that an installed file holds.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_file_with_fewer_blocks_replaces_only_a_damaged_one() {

@@ -129,3 +129,23 @@ async fn a_rotten_batch_is_fetched_again_and_the_anchor_outlasts_that() {
     let again = until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
     assert!(again.state.position() >= anchor.state.position());
 }
+
+/// To search that many segments for rot takes far longer than a test waits.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gap_is_filled_before_the_search_for_rot() {
+    let (site, mut tasks) = (Site::new(), JoinSet::new());
+    site.start_replica();
+    until(&mut site.follow(signer(&site)).await, |update| update.state.position().0 >= 80).await.unwrap();
+    site.await_silence("signer");
+    let segment = site.segments("signer", 0).remove(0);
+    let (bytes, anchor) = (fs::read(&segment).unwrap(), site.anchor_now("signer"));
+    fs::remove_file(&segment).unwrap();
+    for record in Batch::all(&bytes).flat_map(|batch| batch.records()).skip(1) {
+        let (height, anchor) = (record.height(), Some(anchor).filter(|it| it.position.0 <= record.height()));
+        fs::write(segment.with_file_name(format!("{height}-{height}")), Batch::encode(&[record], anchor))
+            .unwrap();
+    }
+    let mut follower = site.follow(signer(&site)).await;
+    tasks.spawn(async move { while follower.next().await.is_ok() {} });
+    eventually(|| heights(&site, 0).contains(&1)).await;
+}

@@ -74,7 +74,7 @@ impl Draft {
         check_is_free(out, &cut)?;
         let signed = SignedCut { cut, stops, approvals: Vec::new() };
         follower::cut::write(federation, data_dir, me, &signed, out)?;
-        Ok(Summary { left_out, ..Summary::checked(state, &signed) })
+        Ok(Summary { left_out, ..Summary::checked(federation, state, out)? })
     }
 }
 

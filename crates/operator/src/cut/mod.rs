@@ -59,6 +59,12 @@ impl OwnSigner {
         self.write_stop(Stop::sign(self.id(), term, position, hash, &self.keys.identity), out)
     }
 
+    /// Adds to a cut's file the blocks that it lacks and this signer holds, and then [checks](check) it.
+    pub fn check(&self, path: &Path) -> Result<Summary> {
+        let filled = follower::cut::fill(&self.federation, &self.data_dir, path)?;
+        Ok(Summary { filled, ..check(&self.federation, path)? })
+    }
+
     fn id(&self) -> &Digest {
         &self.federation.genesis.id
     }
@@ -132,7 +138,7 @@ pub fn check(federation: &Federation, path: &Path) -> Result<Summary> {
     let replay = if signed.approvals.is_empty() { follower::cut::parent } else { follower::cut::verify };
     let state = replay(federation, path)?.state;
     check_release(&signed.cut)?;
-    Ok(Summary::checked(&state, &signed))
+    Summary::checked(federation, &state, path)
 }
 
 /// The rules never go back, so not even another cut could leave those that no release has.
@@ -165,7 +171,7 @@ pub fn finish(federation: &Federation, draft: &Path, approvals: &[PathBuf], out:
     }
     signed.check_approvals(state.id(), committee)?;
     follower::cut::reseal(draft, &signed, out)?;
-    Ok(Summary::checked(&state, &signed))
+    Summary::checked(federation, &state, out)
 }
 
 /// Checks a finished cut, and puts it where the nodes with this genesis file find it.

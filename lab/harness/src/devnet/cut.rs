@@ -46,7 +46,13 @@ impl Devnet {
         let leaving = old.replicas.iter().map(|card| format!("--remove-replica={}", card.name));
         let joining = replicas.iter().map(|name| format!("--add-replica={}", file(name, "replica")));
         self.cut_step(&["new", &gatherer, "--out", &draft], stops().chain(leaving).chain(joining))?;
-        let checked = self.cut_step(&["check", &draft, &gatherer], [])?;
+        let mut checked = self.cut_step(&["check", &draft, &gatherer], [])?;
+        // A signer that is far behind cannot check it, and the next is asked.
+        for name in &signers {
+            if !checked["last_lacking"].is_null() {
+                checked = self.cut_step(&["check", &draft, &config(name)], []).unwrap_or(checked);
+            }
+        }
 
         let id = checked["id"].as_str().context("the cut has no id")?;
         let mut custodians: Vec<String> = serde_json::from_value(today["custodians"].clone())?;

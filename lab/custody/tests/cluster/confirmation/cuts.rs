@@ -1,13 +1,16 @@
 //! A cut resumes service whatever has become of the replicas, and takes no answer back.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use federation::{
     Digest, Term,
     cut::{BadCut, BadStop, Cut, SignedCut, Stop},
 };
-use follower::{Federation, anchor::Anchor, cut};
+use follower::{Federation, anchor::Anchor, cut, records::Batch};
 use harness::{Devnet, Options, Rotation, eventually};
 use keys::{CustodianKey, KeyFile, SignerKeys};
 use tokio::task::block_in_place;
@@ -89,8 +92,18 @@ impl Stops {
 
     fn cut(&self, devnet: &Devnet, replicas: &[&str], custodians: &[&str]) -> Result<()> {
         let (path, federation) = (self.write(devnet, replicas, custodians)?, federation(devnet)?);
-        Ok(block_in_place(|| cut::install(&federation, &path)).map(drop)?)
+        check_and_install(devnet, &federation, &path)
     }
+}
+
+/// Each member's check adds the blocks that the file lacks.
+fn check_and_install(devnet: &Devnet, federation: &Federation, path: &Path) -> Result<()> {
+    block_in_place(|| {
+        for member in OLD.into_iter().chain(NEW) {
+            cut::fill(federation, &devnet.data_dir(member), path)?;
+        }
+        Ok(cut::install(federation, path).map(drop)?)
+    })
 }
 
 async fn await_words(devnet: &Devnet, nodes: &[&str], words: &str) -> Result<()> {
@@ -98,25 +111,6 @@ async fn await_words(devnet: &Devnet, nodes: &[&str], words: &str) -> Result<()>
         let log = devnet.dir().join(node).join("log");
         let has_said = async || Ok(fs::read_to_string(&log)?.contains(words).then_some(()));
         eventually(&format!("{node} to say {words:?}"), has_said).await?;
-    }
-    Ok(())
-}
-
-/// A signer that has started from a fetched snapshot gets the blocks before it in the background. Until then, a cut that is
-/// written from its records can be installed only beside a snapshot.
-async fn await_whole_records(devnet: &Devnet, signers: &[&str]) -> Result<()> {
-    for signer in signers {
-        let is_whole = async || {
-            let mut segments = Vec::new();
-            for file in fs::read_dir(devnet.data_dir(signer).join("records/0"))? {
-                let name = file?.file_name().display().to_string();
-                let (first, last) = name.split_once('-').map_or((&*name, None), |(a, b)| (a, Some(b)));
-                segments.extend(first.parse::<u64>().ok().zip(last.unwrap_or(first).parse::<u64>().ok()));
-            }
-            let follows = |first: u64| segments.iter().any(|it| (it.0..=it.1).contains(&(first - 1)));
-            Ok(segments.iter().all(|&(first, _)| first == 1 || follows(first)).then_some(()))
-        };
-        eventually(&format!("{signer} to have every block"), is_whole).await?;
     }
     Ok(())
 }
@@ -294,7 +288,7 @@ async fn all_replicas_are_destroyed_in_a_handover_between_disjoint_committees() 
     let signed =
         SignedCut { stops: stops.0.into_iter().map(|(stop, _)| stop).collect(), ..cut::read(&path)? };
     cut::reseal(&path, &signed, &path)?;
-    cut::install(&federation(&devnet)?, &path)?;
+    check_and_install(&devnet, &federation(&devnet)?, &path)?;
     devnet.start_together(&names(&SPARE))?;
     devnet.resume("ledger")?;
     clients.are_served_by(1).await?;
@@ -361,7 +355,6 @@ async fn the_log_is_cut_before_the_old_committee_is_relieved() -> Result<()> {
     };
     let activated = eventually("the activation", is_active).await?;
     await_metric(&devnet, "s5", "follower_position", activated.0 as f64).await?;
-    await_whole_records(&devnet, &NEW).await?;
     wipe(&devnet, &FOUNDING).await?;
 
     let refusal = Stops::of(&devnet, &NEW)?.cut(&devnet, &SPARE, &NEW).unwrap_err();
@@ -399,36 +392,63 @@ async fn new_machines_need_only_the_cut_and_a_bookmark_once_the_first_volumes_ar
     finish(&devnet, clients, 1).await
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no snapshot here leads to block")]
-async fn known_bug_206_a_cut_has_the_blocks_that_only_its_other_members_hold() {
-    cut_from_a_signer_with_a_gap().await.unwrap();
-}
-
-/// The highest stop is that of a signer which has started from a snapshot, and has not yet fetched the blocks before it.
-async fn cut_from_a_signer_with_a_gap() -> Result<()> {
+/// Loses all replicas, and gives the cut of a signer that has no records up to its first snapshot, as if it had just started from that.
+async fn cut_by_a_signer_with_a_gap() -> Result<(Devnet, Clients, String)> {
     let (devnet, clients) = under_load(0).await?;
-    let checkpoint = async || Ok(federation(&devnet)?.unconfirmed_state().await?.signed_checkpoint());
-    eventually("a checkpoint", checkpoint).await?;
-    let records = devnet.data_dir("s4").join("records/0");
-    while records.join("1").exists() {
-        wipe(&devnet, &["s4"]).await?;
-        devnet.start("s4").await?;
-        devnet.await_ready("s4").await?;
+    let gap = await_metric(&devnet, "s4", "follower_snapshot_position", 1.0).await?;
+    for node in ["s1", "s2", "s3", "g1", "g2", "p1"] {
+        await_metric(&devnet, node, "follower_snapshot_position", gap + 1.0).await?;
     }
-    await_whole_records(&devnet, &["s4"]).await?;
     clients.are_served_by(0).await?;
     let mut stops = Stops::of(&devnet, &OLD[..2])?;
     await_metric(&devnet, "s4", "follower_position", stops.0[1].0.position.0 as f64 + 2.0).await?;
     wipe(&devnet, &FOUNDING).await?;
-    for file in fs::read_dir(&records)? {
-        let file = file?;
-        if file.file_name().display().to_string().starts_with("1-") {
-            fs::remove_file(file.path())?;
-        }
+    devnet.kill("s4").await?;
+    for file in fs::read_dir(devnet.data_dir("s4").join("records/0"))? {
+        let path = file?.path();
+        let bytes = fs::read(&path)?;
+        let is_in_the_gap = |batch: &Batch| batch.records().iter().all(|it| it.height() <= gap as u64);
+        fs::write(
+            path,
+            &bytes[Batch::all(&bytes).take_while(is_in_the_gap).last().map_or(0, |it| it.end)..],
+        )?;
     }
     stops.0.extend(Stops::of(&devnet, &["s4"])?.0);
-    stops.cut(&devnet, &SPARE, &OLD)?;
-    devnet.start_together(&names(&SPARE))?;
+    let path = stops.write(&devnet, &SPARE, &OLD)?;
+    let refusal = cut::install(&federation(&devnet)?, &path);
+    assert!(matches!(refusal, Err(follower::Error::NoWayTo(_))), "{refusal:?}");
+    Ok((devnet, clients, path.file_name().context("it is a file")?.display().to_string()))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_gets_the_blocks_that_only_its_other_members_hold() -> Result<()> {
+    let (devnet, clients, file) = cut_by_a_signer_with_a_gap().await?;
+    let [own, other] =
+        ["s4", "s1"].map(|it| run(&devnet, &format!("cut check {file} --config {it}/config.toml")));
+    assert!(own["last_lacking"].is_u64() && own["filled"] == false, "{own:#}");
+    assert!(
+        other["last_lacking"].is_null() && other["filled"] == true && other["id"] == own["id"],
+        "{other:#}"
+    );
+    run(&devnet, &format!("cut install {file}"));
+    assert!(!devnet.dir().join("bookmarks").exists());
+    devnet.start_together(&names(&[&SPARE[..], &["s4"]].concat()))?;
+    finish(&devnet, clients, 1).await
+}
+
+/// The audit then has no source for the first blocks, until a member adds them after all.
+#[tokio::test(flavor = "multi_thread")]
+async fn service_resumes_from_a_snapshot_after_a_cut_that_nobody_has_filled() -> Result<()> {
+    let (devnet, clients, file) = cut_by_a_signer_with_a_gap().await?;
+    run(&devnet, &format!("cut install {file} --config s4/config.toml"));
+    devnet.start_together(&names(&[&SPARE[..], &["s4"]].concat()))?;
+    clients.are_served_by(0).await?;
+    clients.are_served_by(1).await?;
+
+    let nodes = names(&[&SPARE[..], &OLD, &["g1", "g2", "p1"]].concat());
+    devnet.kill_together(&nodes)?;
+    assert_eq!(run(&devnet, &format!("cut check {file} --config s1/config.toml"))["filled"], true);
+    run(&devnet, &format!("cut install {file}"));
+    devnet.start_together(&nodes)?;
     finish(&devnet, clients, 1).await
 }
