@@ -9,7 +9,7 @@
 //!
 //! Sheets outlive releases, so their encoding must never change.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bitcoin::Amount;
 use imbl::{OrdMap, Vector};
@@ -27,6 +27,8 @@ const SHEET_MS: u64 = 5_000;
 const IDLE_SHEET_MS: u64 = 80_000;
 /// A page is then under 100 kB, and each million marks add 53 kB to the [`Outline`].
 const MARKS_PER_PAGE: usize = 1_024;
+/// Gateways keep the page of each address's opening for ever, so this many on a sheet have one to themselves.
+const MAX_LONE_MARKS: usize = 64;
 /// A sheet links to the latest earlier one whose number is a multiple of each of these. Ten years are under 150 links.
 const STRIDES: [u64; 6] = [1, 1 << 4, 1 << 8, 1 << 12, 1 << 16, 1 << 20];
 /// A longer report does not count, or liars could swell every proof.
@@ -119,8 +121,8 @@ impl Page {
         Digest::of("custody/page/v1", self)
     }
 
-    /// Cuts a sheet's contents into pages, and gives each with the least mark that belongs on it.
-    fn cut(mut self) -> Vec<(Mark, Self)> {
+    /// Cuts a sheet's contents into pages, and gives each with the least mark that belongs on it. The `lone` marks share theirs with none.
+    fn cut(mut self, lone: &[Mark]) -> Vec<(Mark, Self)> {
         self.decided.sort_by_key(|(mark, ..)| *mark);
         self.forgotten.sort();
         let mut marks: Vec<_> =
@@ -128,7 +130,10 @@ impl Page {
         marks.sort();
         marks.dedup();
         let mut pages = Vec::new();
-        for &first in marks.iter().step_by(MARKS_PER_PAGE).skip(1).rev() {
+        let around =
+            lone.iter().flat_map(|mark| marks.binary_search(mark)).flat_map(|place| [place, place + 1]);
+        let starts = BTreeSet::from_iter((0..marks.len()).step_by(MARKS_PER_PAGE).chain(around));
+        for &first in starts.range(1..).rev().filter_map(|place| marks.get(*place)) {
             let decided = self.decided.split_off(self.decided.partition_point(|(mark, ..)| *mark < first));
             let forgotten = self.forgotten.split_off(self.forgotten.partition_point(|mark| *mark < first));
             pages.push((first, Self { decided, expired: self.expired.clone(), forgotten }));
@@ -233,6 +238,8 @@ pub(crate) struct Sheets {
     wanted: Option<(SheetName, Vouched)>,
     /// The newest sheet that a threshold has named.
     pub(crate) vouched: Option<Vouched>,
+    /// The marks of the open sheet's first openings.
+    lone: Vec<Mark>,
 }
 
 impl Sheets {
@@ -298,6 +305,8 @@ impl State {
                     (request, Fate::Accepted(*sequence, *fee))
                 }
                 Event::AddressOpened { request, number, fee, .. } => {
+                    self.sheets.lone.push(mark(request));
+                    self.sheets.lone.truncate(MAX_LONE_MARKS);
                     (request, Fate::Accepted(Sequence(number.0.into()), *fee))
                 }
                 Event::Refused { request, reason, price } => (request, Fate::Refused(*reason, *price)),
@@ -327,13 +336,13 @@ impl State {
     fn close_sheet(&mut self, block: Digest) {
         let term = self.tenure();
         let (position, time, active) = (self.position, self.now, self.active().map(|it| it.group_key));
-        let Sheets { decided, expired, forgotten, last, wanted, .. } = &mut self.sheets;
+        let Sheets { decided, expired, forgotten, last, wanted, lone, .. } = &mut self.sheets;
         let whole = Page {
             decided: std::mem::take(decided).into_iter().collect(),
             expired: std::mem::replace(expired, expired.end..expired.end),
             forgotten: std::mem::take(forgotten).into_iter().collect(),
         };
-        let pages = whole.cut();
+        let pages = whole.cut(&std::mem::take(lone));
         let (outline, pages) = (Outline::of(&pages), pages.into_iter().map(|(_, page)| page).collect());
         let (mut number, mut links) = (0, [self.id; STRIDES.len()]);
         if let Some(Sheet { header: last, .. }) = last.as_deref() {
@@ -375,7 +384,7 @@ mod tests {
             .map(|it| Mark::new(&Key(Digest::of("", &it).0), RequestId::new(Timestamp(it % 3), [0; 10])))
             .collect();
         let decided = marks[..3_000].iter().map(|mark| (*mark, Digest([0; 32]), Fate::Displaced)).collect();
-        let pages = Page { decided, forgotten: marks[2_000..].into(), ..Page::default() }.cut();
+        let pages = Page { decided, forgotten: marks[2_000..].into(), ..Page::default() }.cut(&marks[..9]);
         let outline = Outline::of(&pages);
         for (index, mark) in marks.iter().enumerate() {
             let (_, page) = &pages[outline.page_of(*mark)];

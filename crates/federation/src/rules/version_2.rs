@@ -30,7 +30,7 @@ use crate::{
     pause::Pause,
     published::Published,
     settlement::{Chunk, Heard, Observation, Summary},
-    sheets::Sheets,
+    sheets::{Fate, Mark, Sheet, SheetName, Vouched},
     transaction::Payment,
 };
 
@@ -172,6 +172,18 @@ struct Ceremony {
     dropped: MemberSet,
     #[serde(skip_deserializing)]
     bequest: Option<()>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Sheets {
+    decided: Vec<(Mark, Digest, Fate)>,
+    expired: std::ops::Range<Timestamp>,
+    forgotten: Vec<Mark>,
+    last: Option<Sheet>,
+    wanted: Option<(SheetName, Vouched)>,
+    vouched: Option<Vouched>,
+    #[serde(skip_deserializing)]
+    lone: Vec<Mark>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -28,7 +28,7 @@ fn script(world: &World, epoch: u64, number: i64) -> ScriptBuf {
     Key::from(key.add_tweak(&Secp256k1::new(), &tweak).unwrap().0).script()
 }
 
-fn opening(world: &mut World, owner: &Key) -> Request {
+pub fn opening(world: &mut World, owner: &Key) -> Request {
     let script = opening_script(owner);
     Request { max_fee: Some(world.state.quote(sats(0), &script).max_fee), script, ..world.request(0) }
 }

@@ -6,7 +6,10 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use federation::{Position, Sequence, State, Volume, sheets::Header};
+use federation::{
+    Position, Sequence, State, Volume,
+    sheets::{Header, Mark},
+};
 
 use super::{Batch, Error, Index, Place, Snapshot, events::Stored, records::*};
 use crate::api::WithdrawalStatus::Settled;
@@ -74,6 +77,8 @@ struct Alive {
     /// The sheets that prove those decisions.
     sheets: BTreeSet<u64>,
     first_sheet: u64,
+    /// The keys of their pages that have those decisions.
+    pages: HashSet<Vec<u8>>,
 }
 
 impl Alive {
@@ -94,12 +99,15 @@ impl Alive {
         let decisions =
             sequences.iter().filter_map(|sequence| index.get(&Table::Sequences.numbered(*sequence)));
         events.extend(decisions.map(|number| decode::<u64>(&number)));
-        let sheets = events
-            .iter()
-            .filter_map(|event| index.sheet_covering(Place::of_number(*event).position))
-            .collect();
+        let (mut sheets, mut pages) = (BTreeSet::new(), HashSet::new());
+        for Decision { request, position, .. } in events.iter().map(|event| index.decided_by(&encode(event)))
+        {
+            let sheet = index.sheet_covering(position);
+            sheets.extend(sheet);
+            pages.extend(sheet.and_then(|it| index.page_key_of(it, Mark::new(&request.account, request.id))));
+        }
         let first_sheet = index.sheet_covering(start.position + 1).unwrap_or(0);
-        Self { start, sequences, events, deposits: held_at_the_start(index), sheets, first_sheet }
+        Self { start, sequences, events, deposits: held_at_the_start(index), sheets, first_sheet, pages }
     }
 
     fn has_sequence(&self, sequence: u64) -> bool {
@@ -177,7 +185,7 @@ pub(crate) struct Sweeper {
 type Rule = fn(&Alive, &[u8], &[u8]) -> bool;
 
 /// In the order in which they are swept. A table that is not here is kept whole.
-const RULES: [(&[Table], Rule); 11] = {
+const RULES: [(&[Table], Rule); 12] = {
     use Table::*;
     [
         (&[AccountDecisions, Transfers, AccountTransfers], |alive, _, event| {
@@ -190,7 +198,8 @@ const RULES: [(&[Table], Rule); 11] = {
         (&[AccountDeposits, TransactionDeposits], |alive, key, _| alive.has_deposit(number_in(key))),
         (&[Deposits], |alive, key, _| alive.has_deposit(number_in(key))),
         (&[SheetsByPosition, SheetsByExpiry], |alive, _, sheet| alive.has_sheet(decode(sheet))),
-        (&[SheetOutlines, SheetPages], |alive, key, _| alive.has_sheet(first_number(key))),
+        (&[SheetOutlines], |alive, key, _| alive.has_sheet(first_number(key))),
+        (&[SheetPages], |alive, key, _| first_number(key) >= alive.first_sheet || alive.pages.contains(key)),
         (&[SheetHeaders], |alive, key, _| alive.has_header(number_in(key))),
         (&[Blocks], |alive, key, _| number_in(key) > alive.start.position.0),
     ]

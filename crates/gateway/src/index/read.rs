@@ -170,7 +170,7 @@ impl Snapshot {
     }
 
     /// The decision in the event with this number.
-    fn decided_by(&self, number: &[u8]) -> Decision {
+    pub(super) fn decided_by(&self, number: &[u8]) -> Decision {
         match decode(&self.follow(&Table::Events.numbered(decode(number)))) {
             Stored::Decided(decision) => decision,
             Stored::Other { .. } => unreachable!("only decisions are pointed to"),

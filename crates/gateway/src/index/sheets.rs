@@ -40,6 +40,12 @@ impl Snapshot {
         Some(Contents { outline, page })
     }
 
+    /// The key of the page of a sheet that this mark belongs on.
+    pub(super) fn page_key_of(&self, number: u64, mark: Mark) -> Option<Vec<u8>> {
+        let outline: Outline = decode(&self.get(&Table::SheetOutlines.numbered(number))?);
+        Some(page_key(number, outline.page_of(mark)))
+    }
+
     /// The sheet with this block's decisions.
     pub fn sheet_covering(&self, position: Position) -> Option<u64> {
         self.sheet_after(Table::SheetsByPosition, position.0 - 1)

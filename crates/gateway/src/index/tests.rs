@@ -493,3 +493,40 @@ fn a_sweep_that_is_cut_short_anywhere_leaves_each_answer_as_it_was_or_gone() {
     assert_eq!((index.position(), events(&index)), (position + 1, before.1));
     assert!((0..all).filter(|it| answer(&index, *it).is_some()).eq(0..2 * PER_BLOCK));
 }
+
+#[test]
+fn a_sweep_keeps_of_an_old_sheet_only_the_page_of_an_opening() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut index = Index::open(folder.path()).unwrap();
+    let marks = [0, 1, 2].map(request).map(|it| sheets::Mark::new(&it.account, it.id));
+    for (number, position) in [(0, Position(1)), (1, Position(2))] {
+        let (none, time) = (Digest([0; 32]), Timestamp(0));
+        let term = sheets::Tenure { motion: none, ceremony: CeremonyId(0) };
+        let header = sheets::Header {
+            number,
+            position,
+            block: none,
+            time,
+            active: None,
+            term,
+            contents: none,
+            links: [none; 6],
+        };
+        let pages = marks.map(|mark| (mark, sheets::Page::default()));
+        let (outline, pages) = (sheets::Outline::of(&pages), pages.map(|(_, page)| page).into());
+        index.add_sheet(&sheets::Sheet { header, outline, pages }).unwrap();
+    }
+    let owner = STATE.newest_ceremony().committee.members[0].identity;
+    let request = Request { script: addresses::opening_script(&owner), amount: Amount::ZERO, ..request(1) };
+    add(
+        &mut index,
+        1,
+        &[Event::AddressOpened { request, owner, number: AddressNumber(1), fee: Amount::ZERO }],
+    );
+    add(&mut index, 2, &[]);
+
+    index.begin_at(Start { position: Position(1), ..Start::default() }).unwrap();
+    index.sweeper().sweep(&index.snapshot()).unwrap();
+    let kept = |sheet| marks.map(|mark| index.snapshot().sheet_contents(sheet, mark).is_some());
+    assert_eq!([0, 1].map(kept), [[false, true, false], [true; 3]]);
+}
