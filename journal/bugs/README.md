@@ -162,6 +162,10 @@ The costs here are summaries, and most have not been measured.
 | 200 | [In an idle federation, a vanished committee looked present for five minutes](200-a-vanished-committee-looked-present.md) | fixed | Members report at the usual pace while an old key has free coins. |
 | 230 | [A rotten page cost a node every snapshot](230-a-rotten-page-cost-every-snapshot.md) | fixed | They are kept until the page can be had. |
 | 231 | [An export did not say which of its blocks were confirmed](231-an-export-did-not-say-what-was-confirmed.md) | fixed | An export takes up to 13 s longer. |
+| 232 | [Payouts could spend a retired key's sweep before it had seasoned](232-payouts-spent-an-unseasoned-sweep.md) | fixed | That money waits for `seasoning_blocks`. |
+| 233 | [One stolen late deposit froze the others in its move](233-one-theft-froze-a-whole-move.md) | partly fixed, and the rest in the threat model | A lone move costs the reserve about twice an input. |
+| 234 | [Coins burnt at an aborted ceremony's key failed every audit](234-coins-burnt-at-an-aborted-key.md) | fixed | None. |
+| 235 | [Each opening made a gateway keep a whole sheet](235-openings-kept-whole-sheets.md) | fixed | A proof can be 7 kB longer. |
 
 ## What the fixes cost together
 

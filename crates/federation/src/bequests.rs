@@ -17,7 +17,7 @@ use crate::{
     Body, CeremonyId, Entry, Epoch, Event, Key, KeyId, MemberSet, Position, Purpose, State, Statement,
     Uptime,
     books::signed,
-    ceremony::{AbortReason, Bequest, Ceremony},
+    ceremony::{AbortReason, Bequest, Ceremony, Phase},
     deposits::{Deposit, Held, HoldReason, Place},
     epochs::EpochRecord,
     governance::Objection,
@@ -146,9 +146,12 @@ impl State {
         self.holders(epoch).retired_time.is_some()
     }
 
-    /// Whether deposits to this key are lost.
+    /// Whether deposits to this key are lost. An aborted ceremony's key needs no vote, since nothing can ever activate it.
     pub fn is_forfeited(&self, key: KeyId) -> bool {
-        self.epoch_of(key).is_some_and(|record| self.key_state(record.epoch) == KeyState::Forfeited)
+        match self.epoch_of(key) {
+            Some(record) => self.key_state(record.epoch) == KeyState::Forfeited,
+            None => !matches!(self.newest_ceremony().phase, Phase::Proving { key_id, .. } if key_id == key),
+        }
     }
 
     /// Whether this deposit's own coin lies under such a key.

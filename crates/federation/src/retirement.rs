@@ -116,7 +116,7 @@ impl State {
         by_source.into_values().sum()
     }
 
-    /// The held money that only a retired committee can spend, or one that was never activated. Lost deposits are no debts.
+    /// The held money that only a retired committee can spend, or one that is not activated yet. Lost deposits are no debts.
     pub(crate) fn frozen_held(&self) -> Amount {
         let is_idle = |key| {
             self.epoch_of(key).is_none_or(|record| self.is_frozen(record.epoch)) && !self.is_forfeited(key)

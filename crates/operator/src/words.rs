@@ -33,7 +33,10 @@ pub fn cover(reserves: &Reserves) -> String {
     let doubts = [
         (missing, "missing after a deep reorganisation"),
         (frozen, "can be spent only by a retired key"),
-        (frozen_held, "of held deposits can be spent only by a retired key, or one that was never activated"),
+        (
+            frozen_held,
+            "of held deposits can be spent only by a retired key, or one that is not activated yet",
+        ),
         (unattended, "cannot be spent until more signers are back"),
         (reserves.lost.amount, "paid to forfeited keys are lost, and not owed"),
     ];

@@ -3,6 +3,8 @@
 //!
 //! Anyone can pay an old address for ever. So moves go apart from other coins, borrow nothing, and delay no retirement,
 //! and only valuable coins may take what the reserve needs for a handover.
+//!
+//! If former members spend one of a move's coins, it can never be mined, and P1 gives the rest to no other. So a valuable coin moves alone.
 
 use std::collections::BTreeMap;
 
@@ -18,10 +20,13 @@ use crate::{
     coin::Coin,
     deposits::Place,
     transaction::{DUST, HOOK, Size},
+    vault::Flight,
 };
 
 /// A held coin must be worth this many times a move of its own, or spam would drain the reserve cheaply.
 pub(super) const MOVE_WORTH: u64 = 4;
+/// With this many of a key's moves in flight, further coins share moves, so that a flood of deposits is no flood of transactions.
+const MAX_LONE_MOVES: usize = 64;
 
 fn least_to_move(fee_rate: FeeRate) -> Amount {
     (fee_rate.of(Size::of(1, 1).vbytes()) + HOOK) * MOVE_WORTH + DUST
@@ -61,11 +66,15 @@ impl State {
             }
         }
         for (signer, mut coins) in movable {
-            loop {
+            let is_its_move = |it: &&Flight| it.planned.is_best_effort() && it.planned.signer == signer;
+            for in_flight in self.vault.flights().filter(is_its_move).count().. {
                 let bounds = self.bounds(Amount::MAX_MONEY);
                 let lean = self.beside_a_handover(bounds);
-                let valuable = || cut(coins.iter().copied().take_while(|it| bounds.is_valuable(it)), bounds);
-                let Some(Cut { inputs, outputs }) = cut(coins.iter().copied(), lean).or_else(valuable) else {
+                let is_alone =
+                    in_flight < MAX_LONE_MOVES && coins.first().is_some_and(|it| bounds.is_valuable(it));
+                let next = || coins.iter().copied().take(if is_alone { 1 } else { coins.len() });
+                let valuable = || cut(next().take_while(|it| bounds.is_valuable(it)), bounds);
+                let Some(Cut { inputs, outputs }) = cut(next(), lean).or_else(valuable) else {
                     break;
                 };
                 for coin in coins.drain(..inputs.len()) {

@@ -104,6 +104,66 @@ fn a_deposit_whose_move_reached_a_retired_key_waits_until_the_sweep_from_there_h
     assert_eq!((released(&world), world.state.settled_height()), (1, swept_at.unwrap() + SEASONING));
 }
 
+/// They could strand every transaction that had built on that sweep.
+#[test]
+fn nothing_spends_what_a_retired_keys_sweep_brings_until_that_has_seasoned() {
+    let mut world = rotated();
+    world.unsigned.insert(Epoch(0));
+    pay_late(&mut world, 1);
+    world.advance(20);
+    world.rotate(8..12);
+    world.advance(50);
+    world.bequeath();
+    world.events.clear();
+    let sweep = |world: &World| {
+        world.events.iter().find_map(|event| match event {
+            Event::Settled { transaction, .. } if transaction.signer == Epoch(1) => Some(transaction.txid),
+            _ => None,
+        })
+    };
+    while sweep(&world).is_none() && world.tip() < Height(1_000) {
+        world.advance(1);
+    }
+    // Its coin is the vault's smallest, and so the best fit.
+    for age in 0..=SEASONING {
+        assert!(matches!(world.withdraw(10_000), Event::Accepted { .. }));
+        world.wait(30_000);
+        let mut spent = world.planned().flat_map(|planned| &planned.inputs);
+        assert_eq!(spent.any(|coin| Some(coin.outpoint.txid) == sweep(&world)), age == SEASONING, "{age}");
+        drop(spent);
+        world.advance(1);
+    }
+}
+
+#[test]
+fn former_members_who_spend_late_deposits_freeze_no_other_that_is_valuable() {
+    let mut world = rotated();
+    world.bequeath();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    let (memo, before) = (Some(Memo::Account(world.account())), world.balance(world.account()));
+    let [large, _, _, small] =
+        [4 * BTC, 2 * BTC, BTC, AMOUNT].map(|it| world.pay(&world.address(0), &[it], memo));
+    for _ in 0..40 {
+        // The ledger takes no second spend of those two.
+        world
+            .mempool
+            .retain(|(it, ..)| it.input.iter().all(|it| ![large, small].contains(&it.previous_output)));
+        world.advance(1);
+    }
+    assert_eq!((world.balance(world.account()), world.state.books().held.count), (before + 3 * BTC, 2));
+}
+
+#[test]
+fn of_a_flood_of_valuable_deposits_only_the_largest_move_alone() {
+    let mut world = rotated();
+    world.events.clear();
+    world.pay(&world.address(0), &Vec::from_iter((0..200).map(|it| BTC / 100 + it)), None);
+    world.advance(20);
+    let moves = Vec::from_iter(world.planned().filter(|it| it.is_best_effort()).map(|it| &it.inputs));
+    assert_eq!(Vec::from_iter(moves.iter().map(|it| it.len())), [&[1; 64][..], &[136]].concat());
+    assert!(moves.into_iter().flatten().rev().is_sorted());
+}
+
 #[test]
 fn no_vote_covers_a_lost_deposit_and_none_is_on_time() {
     let mut world = rotated();

@@ -216,6 +216,9 @@ fn a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount() 
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
     world.rotate(4..8);
     world.advance(30);
+    // With so many moves in flight, even a large coin shares one.
+    world.pay(&world.address(0), &[200_000; 64], None);
+    world.advance(1);
     let [large, small] = [50 * BTC, 4_000].map(|amount| deposit(&mut world, 0, amount));
     world.advance(15);
     assert_eq!(

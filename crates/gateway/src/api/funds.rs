@@ -146,7 +146,7 @@ pub struct Reserves {
     /// What the figures above count on that only a retired key can spend, apart from held deposits.
     #[schema(value_type = u64)]
     pub frozen: Amount,
-    /// The held deposits that only a retired key can spend, or one that was never activated. They turn no request away.
+    /// The held deposits that only a retired key can spend, or one that is not activated yet. They turn no request away.
     #[schema(value_type = u64)]
     pub frozen_held: Amount,
     /// The coins under keys that are in service, but lack a threshold of members who can sign now.

@@ -1,0 +1,13 @@
+# 234. Coins burnt at an aborted ceremony's key failed every audit
+
+**Status:** fixed
+
+**Found by:** a second reader of bequests. No release had it.
+
+**How it showed.** A key is watched from its proving on. If its ceremony aborted, deposits to it stayed debts that nothing covered, and no vote could forfeit it. A stranger who paid it more than the reserve made every audit fail.
+
+**Fix.** Nothing can activate such a key, so the abort forfeits it. Its deposits are listed as held and `lost`.
+
+**Left.** Dust there that is only counted is in the total `lost`, but its rows in a gateway's list are not marked.
+
+**Test.** `what_is_paid_to_a_new_key_is_owed_while_that_is_being_proven_and_lost_once_it_has_aborted`.
