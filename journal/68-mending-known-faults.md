@@ -22,3 +22,16 @@ To wait for a source at the start would need no restart. But replicas are the so
 
 To save only confirmed blocks would make the export useless after a fork, or without signers. To ask the members takes the whole state, since only reports tell whether a committee is relieved.
 So the file is saved first, and the replay gets 10 s. Our first version stopped reading at the export's end. By reading, it could then have counted no answer, since members name later blocks.
+
+## A theft from a move ([bug 233](bugs/233-one-theft-froze-a-whole-move.md))
+
+| Option | Verdict |
+|---|---|
+| A vote calls the dead move off, and its other coins move again | It frees them all, but each is then in two signed transactions, which P1 forbids. |
+| Every deposit moves alone | It is complete. But a stranger's flood of small coins would cost the reserve twice as much, and put 165 times as many transactions in flight. |
+| **Valuable coins move alone, up to 64 moves of a key** | That costs under 0.5% of such a coin, and bounds the further flights. |
+
+## The sheets of openings ([bug 235](bugs/235-openings-kept-whole-sheets.md))
+
+To keep only an opening's page needs no new rule, but gains nothing below 100 requests a second, where a sheet is one page. To give old openings' proofs up would leave depositors with a gateway's word on whose address they pay.
+An outline allows pages to start anywhere, so a page of one mark changes neither an encoding nor a verifier.

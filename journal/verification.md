@@ -931,3 +931,28 @@ These tests were only read.
 | the three `a_confirmed_entry_outlives_…`, in `0849d661` | As strict. They keep their faults and assertions, and a new test stages the member that never had the entry, though not beside a lying replica |
 | `the_log_is_cut_before_the_old_committee_is_relieved`, in `0048b47c` | **Weaker.** Its new wait moves the loss of the replicas out of a window in which C6 fails. Only replicas fill a signer's gap, so the gap then stays, in the cut's file too |
 | `known_bug_206_…`, in `172864af` | It takes that window over, by deleting the fetched blocks, and outside a handover. It expects the refusal to install, so **no test shows that service resumes after such a cut,** with a snapshot. Its loop of wipes has no bound, and a failure to draft could give the same words as the refusal |
+
+## Bugs 200 and 205, the check of cover, and the finds that were left
+
+One who wrote none of these read them, and ran no new test of them.
+
+| Change | Verdict |
+|---|---|
+| the fix of [bug 200](bugs/200-a-vanished-committee-looked-present.md) | Sound: payouts draw only on free coins of unretired keys, which is the condition that it uses. **Left:** while an old key has only young coins, silence still counts for a twentieth. A committee that vanishes whole in the five minutes before they season can look present for up to `presence_ms` after that. Its payout then waits for it, or for a vote to pass it, as after any sudden loss |
+| the fix of [bug 205](bugs/205-no-status-while-the-log-stood-still.md) | Sound. The release's gateways know `allow_old` on that route, and both tests only gained assertions |
+| the deletion of `check/cover.rs`, in `b6389d9d` | Nothing that still holds is checked less. It served only to tell when a user must prepay `max_fee_rate`, and rules 3 have no prepayment. Such a charge now fails, unless members have reported a rate that gives it. What prepayment protected, a reserve that never falls below zero, is checked in every run, and was before only on a hostile ledger |
+
+Of the finds above that were left, these are now bugs [230 to 235](bugs/README.md): the rotten page, the unconfirmed export, the unseasoned sweep, the theft from a move, the key that was never activated, and the sheets of openings.
+The others cost time or an operator's step, or take more than the assumed faults. Two come nearest to lost money or a wrong answer:
+
+- A key cannot be forfeited once a slow move has reached it after its holders left, which they may do only against `may-leave`. That money is reported as frozen.
+- No vote writes a stolen late deposit off, so the books count it, and every audit with a ledger fails.
+
+The same reader changed these tests, which nobody else has checked yet.
+
+| Test | Change |
+|---|---|
+| `known_bug_206_…` | It is now two ordinary tests. Both assert the old refusal by its type, and then demand service and an audit from genesis. The gap is made by deleting a stopped signer's first records, in place of the unbounded wipes |
+| `the_log_is_cut_before_the_old_committee_is_relieved` | The wait for whole records, which was judged weaker, is gone |
+| the helpers that cut, in `confirmation/cuts.rs` and the devnet | Members' checks add their blocks before a cut is installed, as in the runbook |
+| `a_held_deposit_hides_no_more_of_its_moves_frozen_coins_…` | 64 earlier deposits make its two share a move, as they did before bug 233's fix. Its assertions are the same |
