@@ -3,7 +3,7 @@
 use std::{fs, io, sync::Arc, time::Duration};
 
 use bulletin::{AdmitAll, Cluster, Replica, ReplicaKey, Volume, block_at};
-use federation::Event;
+use federation::{Event, Position};
 use follower::{Follower, Options, Update};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -12,7 +12,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::site::{Site, patiently, until};
+use crate::{
+    site::{Site, eventually, patiently, until},
+    volumes::stop,
+};
 
 const SHOW: u8 = 0x07;
 
@@ -82,4 +85,29 @@ async fn a_restarted_signer_keeps_the_replicas_from_replacing_what_it_has_signed
     assert_eq!(block.hash, acted_on.hash, "final blocks were replaced");
     let later = until(&mut follower, |update| update.caught_up).await.unwrap();
     patiently(block_at(cluster, later.state.position().0 + 5)).await.unwrap();
+}
+
+/// The engine stores a block and its certificate in two files, and a power cut can come between the two writes on every replica.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets_them_from_a_signer() {
+    let site = Site::new();
+    let running = site.start_replica();
+    site.record("signer", Position(3)).await;
+    stop(&running, &site.federation.genesis.charter.replicas[0]).await;
+    eventually(|| !service::DataDir::is_locked(&site.path("b1"))).await;
+    site.stop_the_stand_ins();
+
+    let folder = site.path("b1/bulletin");
+    let last = Position(fs::metadata(folder.join("log/index")).unwrap().len() / 8);
+    for lost in
+        ["certificates-keys", "certificates-values", "certificates-metadata", "marshal-application-metadata"]
+    {
+        fs::remove_dir_all(folder.join(format!("engine/0-{lost}"))).unwrap();
+    }
+    for unwritten in ["log/blocks", "log/index"] {
+        fs::remove_file(folder.join(unwritten)).unwrap();
+    }
+
+    site.start_replica();
+    site.record("signer", last.max(site.anchor_now("signer").position) + 5).await;
 }
