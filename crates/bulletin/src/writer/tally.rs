@@ -34,12 +34,14 @@ pub(super) enum Errand {
 
 pub(super) struct Tally {
     words: Vec<Word>,
+    /// The last height that each replica has named. It still counts while that replica is asked again.
+    heights: Vec<Option<u64>>,
     max_faulty: usize,
 }
 
 impl Tally {
     pub fn new(replicas: usize, max_faulty: usize) -> Self {
-        Self { words: vec![Word::Due(Errand::Send); replicas], max_faulty }
+        Self { words: vec![Word::Due(Errand::Send); replicas], heights: vec![None; replicas], max_faulty }
     }
 
     pub fn heard(&mut self, replica: usize, word: Word) -> Option<Outcome> {
@@ -49,7 +51,11 @@ impl Tally {
         }
         self.words[replica] = word;
         match &self.words[replica] {
-            word @ Word::Final(height) if self.vouched(|other| other == word) => Some(Ok(*height)),
+            &Word::Final(height) => {
+                self.heights[replica] = Some(height);
+                let witnesses = self.heights.iter().filter(|named| **named == Some(height));
+                (witnesses.count() > self.max_faulty).then_some(Ok(height))
+            }
             // The reason too must be one that an honest replica gave.
             word @ Word::Never(reason) if self.vouched(|other| other == word) => {
                 Some(Err(Refused { reason: reason.clone() }))
@@ -64,7 +70,7 @@ impl Tally {
     /// The entry is final, but no height has enough witnesses. A restart can order an append twice,
     /// and leave replicas remembering different copies.
     pub fn is_disputed(&self) -> bool {
-        self.vouched(|word| matches!(word, Word::Final(_)))
+        self.heights.iter().flatten().count() > self.max_faulty
     }
 
     /// Whether there is an errand for this replica, now that a pause has passed.
@@ -72,7 +78,8 @@ impl Tally {
         let word = &mut self.words[replica];
         *word = Word::Due(match *word {
             Word::Later => Errand::Send,
-            Word::Owed | Word::Asked | Word::Never(_) if is_overdue => Errand::Enquire,
+            // One that took the entry for a late copy may be the only leader, while the others wait for a new one.
+            Word::Owed | Word::Asked | Word::Never(_) | Word::Final(_) if is_overdue => Errand::Enquire,
             Word::Due(errand) if is_overdue => errand,
             _ => return false,
         });
@@ -132,6 +139,15 @@ mod tests {
         assert_eq!(tally.take_errand(0), None);
         assert!(tally.follow_up(0, false));
         assert_eq!(tally.take_errand(0), Some(Errand::Send));
+    }
+
+    #[test]
+    fn a_replica_that_alone_calls_an_entry_final_is_asked_again_and_its_word_still_counts() {
+        let mut tally = Tally::new(4, 1);
+        assert_eq!(tally.heard(0, Word::Final(7)), None);
+        assert!(!tally.follow_up(0, false) && tally.follow_up(0, true));
+        assert_eq!(tally.take_errand(0), Some(Errand::Enquire));
+        assert_eq!(tally.heard(1, Word::Final(7)), Some(Ok(7)));
     }
 
     #[test]
