@@ -115,7 +115,7 @@ impl Poller {
     /// Says how long it can wait before the next look.
     fn look(&mut self, known: &mut Known) -> Duration {
         let tip = known.tally.state().position();
-        let is_near = self.shared.sight.borrow().has_the_heads(tip);
+        let is_near = self.shared.sight().has_the_heads(tip);
         known.fresh = known.fresh.max(known.tally.fresh());
         if is_near {
             self.prove(known);
@@ -177,7 +177,7 @@ impl Poller {
     }
 
     fn notice_a_losing_branch(&self, Known { tally, grew, .. }: &Known) {
-        let fork = self.shared.sight.borrow().fork().filter(|_| self.shared.is_confirming);
+        let fork = self.shared.sight().fork().filter(|_| self.shared.is_confirming);
         if let Some((_, rival)) = fork
             && (tally.is_losing() || tally.is_outrun() && age(*grew) > DEAD_BRANCH_AFTER)
         {

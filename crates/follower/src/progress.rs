@@ -54,7 +54,7 @@ pub struct Progress(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     /// Whether the follower shows only confirmed blocks.
     pub is_confirming: bool,
-    pub sight: watch::Receiver<Sight>,
+    sight: watch::Receiver<Sight>,
     pub known: Mutex<Known>,
     pub confirmed: watch::Sender<Position>,
     /// A log that reaches this position has all that counted at this moment.
@@ -113,6 +113,11 @@ impl Shared {
         Self { is_confirming, sight, known: Mutex::new(known), confirmed, proven, leave_for, delivered, news }
     }
 
+    /// A copy, since whoever held the channel's lock while it waited for `known` would deadlock with the poller and the reader.
+    pub fn sight(&self) -> Sight {
+        self.sight.borrow().clone()
+    }
+
     /// Adds blocks that have been applied, and by a signer synced.
     pub fn extend(&self, blocks: impl IntoIterator<Item = (Arc<State>, Hash)>) {
         let mut known = self.known.lock();
@@ -164,17 +169,17 @@ impl Progress {
         !has_stopped
             && floor.is_some_and(|floor| floor <= delivered)
             && (!shared.is_confirming || age(fresh) < POLL_LIFETIME)
-            && shared.sight.borrow().has_the_heads(delivered)
+            && shared.sight().has_the_heads(delivered)
     }
 
     /// Whether the replicas say that the log grows, and this follower has read what they had a moment ago.
     pub fn is_live(&self) -> bool {
-        self.0.sight.borrow().is_live()
+        self.0.sight().is_live()
     }
 
     /// For how long no replica has shown a new block, if the log stands still or this node is cut off from it.
     pub fn stalled_for(&self) -> Option<Duration> {
-        self.0.sight.borrow().stalled_for()
+        self.0.sight().stalled_for()
     }
 
     /// The state after the last block that has been applied. It may not be confirmed, so it is only for an operator's eyes.
@@ -230,10 +235,10 @@ impl Progress {
 
     /// What an operator should be told.
     pub fn doubt(&self) -> Option<Doubt> {
-        let (fork, known) = (self.0.sight.borrow().fork(), self.0.known.lock());
+        let (fork, known) = (self.0.sight().fork(), self.0.known.lock());
         let too_few = || {
             // Members' answers say nothing to a log that is far behind theirs.
-            let is_near = self.0.sight.borrow().has_the_heads(known.tally.state().position());
+            let is_near = self.0.sight().has_the_heads(known.tally.state().position());
             known.polling_since.filter(|since| is_near && age(*since) > POLL_LIFETIME)?;
             let is_starting = !self.0.is_confirming && known.floor.is_none();
             let poll = if is_starting { STARTING_POLL } else { now() - POLL_LIFETIME.as_nanos() as u64 };

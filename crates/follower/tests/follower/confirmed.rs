@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use crate::{
     dissent::report,
     member::Member,
-    site::{Site, eventually, patiently, until},
+    site::{Site, eventually, patiently, unconfirmed, until},
 };
 
 async fn run_signer(site: &Site, name: &str, member: &Member) -> JoinSet<()> {
@@ -163,4 +163,24 @@ async fn answers_from_before_a_cut_and_after_it_do_not_add_up() {
     bench.tally.extend(Arc::new(state), at(4).hash);
     assert_eq!(bench.hear(3, at(3), 5), (0, 0));
     assert_eq!(bench.hear(3, at(4), 5), (4, 5));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_goes_on_to_a_new_volume_while_other_threads_ask_for_its_doubts() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let (mut follower, asking) = (site.follow(unconfirmed()).await, Arc::new(()));
+    for _ in 0..2 {
+        let (progress, asking) = (follower.progress(), Arc::downgrade(&asking));
+        std::thread::spawn(move || {
+            while asking.strong_count() > 0 {
+                progress.doubt();
+            }
+        });
+    }
+    for volume in 1..=3 {
+        site.amend(|_| ()).await;
+        until(&mut follower, |update| update.state.volume().number == volume).await.unwrap();
+    }
 }
