@@ -30,6 +30,9 @@ pub struct BlockchainInfo {
     /// Whether the node believes that it is far behind.
     #[serde(rename = "initialblockdownload")]
     pub initial_block_download: bool,
+    /// The height of the oldest block that it has.
+    #[serde(rename = "pruneheight", default)]
+    pub prune_height: u32,
 }
 
 impl BlockchainInfo {
@@ -37,6 +40,16 @@ impl BlockchainInfo {
     pub fn tip(&self) -> Tip {
         Tip { hash: self.best_block_hash, height: self.blocks }
     }
+}
+
+/// From `getnetworkinfo`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct NetworkInfo {
+    /// False with `-blocksonly`.
+    #[serde(rename = "localrelay")]
+    pub relays: bool,
+    /// How many peers it has.
+    pub connections: u32,
 }
 
 /// From `getblockheader`.

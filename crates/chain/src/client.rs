@@ -1,16 +1,17 @@
 //! JSON-RPC over HTTP.
 
 use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use percent_encoding::percent_decode_str;
 use reqwest::{StatusCode, Url};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::{Error, RpcError};
+use crate::{Error, RpcError, code, login::Login};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The system's buffers hide an upload's progress, so a request is given the time that it takes at this rate. A link
@@ -20,9 +21,11 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Core closes a connection after 30 idle seconds, and a call that races with that is lost.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_ANSWER_BYTES: usize = 256 << 20;
+/// A patient client's pauses add up to two minutes, in which a node can restart.
+const PAUSES_MS: [u64; 10] = [100, 400, 1_000, 2_000, 4_000, 8_000, 15_000, 30_000, 30_000, 30_000];
 
 /// A handle on one Bitcoin node. Clones share a pool of kept-alive connections, and concurrent calls each take
-/// their own, so a long poll or a large transaction delays no other call. Nothing is retried.
+/// their own, so a long poll or a large transaction delays no other call. Only a [patient](Self::patient) one retries.
 ///
 /// A call times out when the node is silent, and never because the request or the answer is long.
 #[derive(Clone)]
@@ -30,8 +33,9 @@ pub struct Client {
     http: reqwest::Client,
     /// Without the credentials, so that it can be printed.
     url: Url,
-    user: String,
-    password: String,
+    login: Login,
+    /// For a patient client, whether the node has ever been reached.
+    reached: Option<Arc<AtomicBool>>,
     pub(crate) timeout: Duration,
 }
 
@@ -52,14 +56,9 @@ struct Answer<'a> {
 }
 
 impl Client {
-    /// Takes `http://user:password@host:port`. Connects at the first call.
+    /// Takes `http://user:password@host:port` or `http://host:port?cookie=/path`. Connects at the first call.
     pub fn new(url: &str) -> Result<Self, Error> {
-        let mut url = Url::parse(url).map_err(|error| Error::Url(error.to_string()))?;
-        let decode = |part| percent_decode_str(part).decode_utf8_lossy().into_owned();
-        let (user, password) = (decode(url.username()), decode(url.password().unwrap_or_default()));
-        if url.scheme() != "http" || url.set_username("").and(url.set_password(None)).is_err() {
-            return Err(Error::Url("its scheme is not http".into()));
-        }
+        let (url, login) = Login::parse(url)?;
         let http = reqwest::Client::builder()
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
@@ -67,7 +66,13 @@ impl Client {
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build()?;
-        Ok(Self { http, url, user, password, timeout: DEFAULT_TIMEOUT })
+        Ok(Self { http, url, login, reached: None, timeout: DEFAULT_TIMEOUT })
+    }
+
+    /// For a command, which has no next round: each call outlasts a node that is busy or restarts. A node that has
+    /// never been reached fails at once, since its address is more likely wrong.
+    pub fn patient(url: &str) -> Result<Self, Error> {
+        Ok(Self { reached: Some(Arc::default()), ..Self::new(url)? })
     }
 
     /// The same node and connections, with another limit on the node's silence than 10 seconds.
@@ -77,7 +82,11 @@ impl Client {
 
     /// The same node, connections and password, under another user name.
     pub fn with_user(&self, user: &str) -> Self {
-        Self { user: user.into(), ..self.clone() }
+        let mut other = self.clone();
+        if let Login::Password(name, _) = &mut other.login {
+            *name = user.into();
+        }
+        other
     }
 
     /// Calls any method.
@@ -111,7 +120,28 @@ impl Client {
     }
 
     async fn exchange(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {
-        let post = self.http.post(self.url.clone()).basic_auth(&self.user, Some(&self.password));
+        let Some(reached) = &self.reached else { return self.exchange_once(request).await };
+        for pause_ms in PAUSES_MS {
+            let outcome = self.exchange_once(request).await;
+            let refusal = outcome.as_ref().ok().filter(|body| body.len() < 1_024);
+            let refusal = refusal.and_then(|body| parse::<Value>(body).err());
+            let error = outcome.as_ref().err().or(refusal.as_ref());
+            reached.fetch_or(!matches!(error, Some(Error::Unreachable(_))), Relaxed);
+            let may_pass = error.is_some_and(|error| {
+                matches!(error, Error::Unreachable(_) | Error::Status(429 | 500 | 502..=504))
+                    || error.code() == Some(code::WARMING_UP)
+            });
+            if !(may_pass && reached.load(Relaxed)) {
+                return outcome;
+            }
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        }
+        self.exchange_once(request).await
+    }
+
+    async fn exchange_once(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {
+        let (user, password) = self.login.read()?;
+        let post = self.http.post(self.url.clone()).basic_auth(user, Some(password));
         let request = post.json(request).build()?;
         let bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
         let upload = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD_BYTES_PER_S);
@@ -159,7 +189,7 @@ impl<'a> Answer<'a> {
 
 impl fmt::Debug for Client {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Client({} at {})", self.user, self.url)
+        write!(f, "Client({})", self.url)
     }
 }
 
@@ -213,11 +243,31 @@ mod tests {
     }
 
     #[test]
-    fn credentials_are_decoded_and_the_password_is_never_printed() {
-        let client = Client::new("http://s1:se%40cret@127.0.0.1:7000").unwrap();
-        assert_eq!(client.password, "se@cret");
-        assert_eq!(format!("{client:?}"), "Client(s1 at http://127.0.0.1:7000/)");
-        assert!(!Client::new("ftp://s1:secret@host").unwrap_err().to_string().contains("secret"));
+    fn the_password_is_never_printed() {
+        let client = Client::new("http://s1:secret@127.0.0.1:7000").unwrap();
+        assert_eq!(format!("{client:?}"), "Client(http://127.0.0.1:7000/)");
+    }
+
+    #[tokio::test]
+    async fn a_patient_client_outlasts_a_busy_node_and_its_restart_but_no_refusal() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::patient(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        tokio::spawn(async move {
+            let starting = r#"{"error":{"code":-28,"message":"Loading block index"}}"#;
+            let answers =
+                [(503, "Work queue depth exceeded"), (0, ""), (200, starting), (200, r#"{"result":7}"#)];
+            for (status, body) in answers.into_iter().chain([(401, "")]) {
+                let mut socket = listener.accept().await.unwrap().0;
+                while socket.read_u8().await.unwrap() != b'}' {}
+                let head =
+                    format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: {}", body.len());
+                if status != 0 {
+                    socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+                }
+            }
+        });
+        assert_eq!(client.call("getblockcount", json!([])).await, Ok(7));
+        assert_eq!(client.call::<u8>("getblockcount", json!([])).await, Err(Error::Unauthorized));
     }
 
     #[test]

@@ -21,6 +21,8 @@ pub mod code {
     pub const REJECTED: i32 = -26;
     /// The transaction is mined, and has an unspent output.
     pub const ALREADY_IN_CHAIN: i32 = -27;
+    /// The node is starting.
+    pub const WARMING_UP: i32 = -28;
     /// The JSON is not a request.
     pub const INVALID_REQUEST: i32 = -32600;
     /// No such method.
@@ -62,8 +64,10 @@ pub enum Error {
         "the ledger accepted it, but its mempool does not hold it, as when -privatebroadcast finds no peer"
     )]
     NotKept,
-    /// The client was given something else than `http://user:password@host:port`.
-    #[error("the ledger's URL must look like http://user:password@host:port: {0}")]
+    /// The client was given neither form of a URL.
+    #[error(
+        "the ledger's URL must look like http://user:password@host:port or http://host:port?cookie=/path: {0}"
+    )]
     Url(String),
 }
 

@@ -15,6 +15,7 @@
 mod answers;
 mod client;
 mod error;
+mod login;
 mod methods;
 
 pub use answers::*;

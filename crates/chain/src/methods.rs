@@ -25,6 +25,11 @@ impl Client {
         self.call("getblockchaininfo", json!([])).await
     }
 
+    /// How the node is connected.
+    pub async fn get_network_info(&self) -> Result<NetworkInfo, Error> {
+        self.call("getnetworkinfo", json!([])).await
+    }
+
     /// The best chain's block at `height`. Above the tip, the error is [`crate::code::INVALID_PARAMETER`].
     pub async fn get_block_hash(&self, height: u32) -> Result<BlockHash, Error> {
         self.call("getblockhash", json!([height])).await

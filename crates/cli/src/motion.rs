@@ -145,7 +145,7 @@ enum NewAction {
         #[arg(long, value_name = "HEIGHT", conflicts_with_all = ["deposits", "account", "all"])]
         late_through: Option<u32>,
         /// The account to credit, as `ll1…` [default: the one in each memo].
-        #[arg(long, value_parser = crate::options::payee)]
+        #[arg(long, value_parser = operator::payee)]
         account: Option<Key>,
         #[command(flatten, next_help_heading = "For dust that only gateways list")]
         gateways: Gateways,
@@ -153,7 +153,7 @@ enum NewAction {
     /// Pay an account from the reserve, as to repay a sponsor. The money leaves as an ordinary withdrawal.
     Disburse {
         /// The account to credit, as `ll1…`.
-        #[arg(long, value_parser = crate::options::payee)]
+        #[arg(long, value_parser = operator::payee)]
         account: Key,
         /// The amount, in satoshis.
         #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(1..=Amount::MAX_MONEY.to_sat()))]
@@ -202,7 +202,7 @@ impl NewCommittee {
 
 fn held_deposit(text: &str) -> Result<(OutPoint, Option<Key>)> {
     Ok(match text.split_once('=') {
-        Some((deposit, account)) => (deposit.parse()?, Some(crate::options::payee(account)?)),
+        Some((deposit, account)) => (deposit.parse()?, Some(operator::payee(account)?)),
         None => (text.parse()?, None),
     })
 }
@@ -221,7 +221,7 @@ impl NewAction {
             Self::Abort => Action::Abort,
             Self::Resume { height: Some(height), .. } => Action::Resume { height: Height(height) },
             Self::Resume { ledger, .. } => {
-                let ledger = chain::Client::new(&ledger.unwrap_or_default())?;
+                let ledger = chain::Client::patient(&ledger.unwrap_or_default())?;
                 Action::Resume { height: motion::last_common_block(state, &ledger).await? }
             }
             Self::Release { all: true, .. } => motion::release_all(state)?,

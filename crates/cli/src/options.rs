@@ -3,7 +3,6 @@
 use std::path::{Path, PathBuf};
 
 use federation::Key;
-use gateway::api::AccountName;
 use keys::KeyFile;
 use operator::custodian::{Custodian, read_key};
 use operator::{card, motion::ReplicaChanges};
@@ -97,18 +96,4 @@ impl CustodianKey {
 /// Parses `NAME=VALUE`.
 pub fn setting(text: &str) -> Result<(String, String), &'static str> {
     text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
-}
-
-/// An account that money is about to be paid to. Half of all typos in hex are also keys, so hex has to be asked for.
-pub(crate) fn payee(text: &str) -> anyhow::Result<Key> {
-    let account = match text.strip_prefix("hex:") {
-        Some(hex) => hex.parse()?,
-        None if text.parse::<Key>().is_ok() => anyhow::bail!(
-            "hex has no checksum, so a typo could lose the money. Give the ll1… form, which `custody keys show` \
-             prints, or write hex: before the digits"
-        ),
-        None => AccountName::checked(text)?.0,
-    };
-    anyhow::ensure!(Key::point(&account).is_some(), "it is not a public key, so it could never withdraw");
-    Ok(account)
 }

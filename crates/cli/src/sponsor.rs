@@ -48,7 +48,7 @@ enum Command {
         #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
         from: u32,
         /// Check any sponsor by its address, with no configuration and no key.
-        #[arg(long, requires_all = ["ledger", "first_block"])]
+        #[arg(long, requires_all = ["ledger", "first_block"], value_parser = gateway::api::pasted_address)]
         address: Option<Address<NetworkUnchecked>>,
         /// With --address: your own ledger node.
         #[arg(long, value_name = "URL", requires = "address")]
@@ -60,7 +60,7 @@ enum Command {
     /// Empty the wallet of a sponsor that has been stopped.
     Drain {
         /// The address to pay.
-        #[arg(long, value_name = "ADDRESS")]
+        #[arg(long, value_name = "ADDRESS", value_parser = gateway::api::pasted_address)]
         to: Address<NetworkUnchecked>,
     },
 }
@@ -85,14 +85,14 @@ pub fn run(Args { command, config, format }: Args) -> Result<()> {
         Command::Statement { from, address, ledger, first_block } => {
             let (mut node, mut wallet) = match (address, ledger, first_block) {
                 (Some(address), Some(ledger), Some(first_block)) => {
-                    let node = Rpc::new(&ledger, None)?;
+                    let node = Rpc::new(chain::Client::patient(&ledger)?, None);
                     let address = address.require_network(node.check()?).context("--address")?;
                     (node, Wallet::new(address.script_pubkey(), first_block))
                 }
                 _ => {
                     let setup = Setup::load(&config())?;
                     let afresh = || anyhow::Ok(setup.wallet(setup.unlock()?.script()));
-                    (setup.node()?, setup.saved_wallet().map_or_else(afresh, Ok)?)
+                    (setup.node(chain::Client::patient)?, setup.saved_wallet().map_or_else(afresh, Ok)?)
                 }
             };
             node.catch_up(&mut wallet, progress)?;
@@ -107,8 +107,13 @@ pub fn run(Args { command, config, format }: Args) -> Result<()> {
                 items.push(json!({ "txid": txid, "amount": amount }));
                 text += &format!("{txid}\t{} sat\n", amount.to_sat());
             };
-            let waiting =
-                sponsor::process::drain(&setup, &mut setup.node()?, &to.script_pubkey(), progress, sent)?;
+            let waiting = sponsor::process::drain(
+                &setup,
+                &mut setup.node(chain::Client::patient)?,
+                &to.script_pubkey(),
+                progress,
+                sent,
+            )?;
             text += &match waiting.to_sat() {
                 0 => "No coin that is worth its fee is left.".into(),
                 sat => {

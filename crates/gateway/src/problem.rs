@@ -12,7 +12,7 @@ use federation::{
 };
 use serde::Serialize;
 
-use crate::api::Problem;
+use crate::api::{BadAddress, Problem};
 
 pub(crate) const CONTENT_TYPE: &str = "application/problem+json";
 
@@ -22,8 +22,8 @@ pub(crate) enum Fault {
     Malformed(String),
     #[error("the body is too large to be a request")]
     TooLarge,
-    #[error("the address is not one of the {0} network")]
-    BadAddress(Network),
+    #[error(transparent)]
+    BadAddress(BadAddress),
     #[error(
         "a withdrawal pays an address, a transfer pays an account, a new deposit address is for an account with the amount 0, and each has its own path"
     )]
@@ -74,6 +74,10 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
+    pub(crate) fn bad_address(text: &str, network: Network) -> Self {
+        Self::BadAddress(BadAddress::of(text, network))
+    }
+
     pub fn at(self, position: Position) -> Problem {
         let (status, code) = match &self {
             Self::Malformed(_) => (400, "malformed".into()),

@@ -29,6 +29,12 @@ pub enum Problem {
     NoPassphrase(&'static str),
     #[error("the passphrase is empty")]
     EmptyPassphrase,
+    #[error(
+        "the passphrase is weak, and a copy of this file could be opened by guessing: choose six random words"
+    )]
+    Weak,
+    #[error("this passphrase file is not UTF-8 text: save it in that encoding")]
+    NotUtf8,
     #[error("the two passphrases differ")]
     Mistyped,
     #[error("wrong kind of key file: it holds {found} keys, and {wanted} keys are needed here")]

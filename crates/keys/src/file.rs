@@ -22,7 +22,9 @@ pub trait KeyFile: Sized {
     /// Writes a new file, durably. Fails if the path exists.
     fn create(&self, path: impl AsRef<Path>, passphrase: &Passphrase, work: WorkFactor) -> Result<(), Error> {
         let sealed = Contents { kind: Self::KIND.into(), secrets: self.to_secrets() }.seal(passphrase, work);
-        disk::create(path.as_ref(), &sealed).map_err(|problem| problem.with(path.as_ref()))
+        disk::create(path.as_ref(), &sealed).map_err(|problem| problem.with(path.as_ref()))?;
+        passphrase.warn_if_weak(path.as_ref());
+        Ok(())
     }
 
     /// Decrypts a file.
@@ -46,7 +48,9 @@ pub fn change_passphrase(path: &Path, old: &Passphrase, new: &Passphrase) -> Res
         let contents = Contents::unseal(sealed, old)?;
         Ok((contents.seal(new, work_factor_of(sealed).ok_or(Problem::Damaged)?), ()))
     };
-    disk::update(path, reseal).map_err(|problem| problem.with(path))
+    disk::update(path, reseal).map_err(|problem| problem.with(path))?;
+    new.warn_if_weak(path);
+    Ok(())
 }
 
 pub(crate) fn decrypt<K: KeyFile>(sealed: &[u8], passphrase: &Passphrase) -> Result<K, Problem> {

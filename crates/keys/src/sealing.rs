@@ -45,12 +45,17 @@ impl Contents {
         for (secret, line) in self.secrets.iter().zip(rest.chunks_mut(65)) {
             hex::encode_to_slice(secret.as_slice(), &mut line[..64]).expect("32 bytes are 64 digits");
         }
-        let mut recipient = age::scrypt::Recipient::new(passphrase.0.clone());
+        let mut recipient = age::scrypt::Recipient::new(passphrase.plain().0);
         recipient.set_work_factor(work.0);
         age::encrypt(&recipient, &text).expect("encrypting into memory cannot fail")
     }
 
     pub(crate) fn unseal(sealed: &[u8], passphrase: &Passphrase) -> Result<Self, Problem> {
+        let mut tries = passphrase.spellings().into_iter().map(|it| Self::unseal_exactly(sealed, &it));
+        tries.find(|it| !matches!(it, Err(Problem::WrongPassphrase))).unwrap_or(Err(Problem::WrongPassphrase))
+    }
+
+    fn unseal_exactly(sealed: &[u8], passphrase: &Passphrase) -> Result<Self, Problem> {
         let mut identity = age::scrypt::Identity::new(passphrase.0.clone());
         identity.set_max_work_factor(*WorkFactor::RANGE.end());
         let decryptor = age::Decryptor::new_buffered(sealed).map_err(|_| Problem::Damaged)?;

@@ -8,14 +8,14 @@ use bitcoin::Network;
 use federation::genesis::{BalancesFile, Charter, Replica};
 use federation::volume::MIN_REPLICAS;
 use federation::{Amount, Committee, Digest, Genesis, Key, Params, Rules};
-use gateway::api::AccountName;
 use serde::Serialize;
 
 use crate::card::{self, Summary};
 use crate::defaults::{self, Listed};
 use crate::files::{self, Readers};
 use crate::links::{Links, least_phase_ms};
-use crate::words::sat;
+use crate::table;
+use crate::words::{payee, sat};
 
 /// The defaults of these suit a devnet, whose blocks are quick and cheap, and would do harm on a real network.
 const CHOSEN_OFF_REGTEST: [&str; 7] = [
@@ -193,17 +193,14 @@ pub fn defaults() -> String {
 }
 
 fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
-    let parse = |line: &str| {
-        let (account, amount) = line.split_once(',').context("expected `account,amount`")?;
-        let AccountName(account) = account.trim().parse()?;
-        ensure!(account.point().is_some(), "the account is not a public key, so it could never withdraw");
-        Ok((account, Amount::from_sat(amount.trim().parse().context("the amount must be whole satoshis")?)))
-    };
-    let text = files::read_text(path)?;
-    let lines = (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty() && !line.starts_with('#'));
-    lines
-        .map(|(number, line)| parse(line).with_context(|| format!("{}, line {number}", path.display())))
-        .collect()
+    let parse = |[account, amount]: [&str; 2]| Ok((payee(account)?, table::amount(amount)?));
+    let balances = table::read(path, ["account", "amount"], parse)?;
+    ensure!(
+        !balances.is_empty(),
+        "{} lists no account: leave --balances-file out to start with none",
+        path.display()
+    );
+    Ok(balances)
 }
 
 /// A genesis file, for its founders to read through.

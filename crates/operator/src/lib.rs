@@ -35,7 +35,8 @@ pub mod reserves;
 pub mod scratch;
 pub mod spreadsheet;
 pub mod status;
+pub mod table;
 pub mod trust;
 mod words;
 
-pub use words::cover;
+pub use words::{cover, payee};

@@ -1,10 +1,10 @@
-//! Numbers and names, as people read them.
+//! Numbers and names, as people read and write them.
 
 use std::time::{Duration, UNIX_EPOCH};
 
 use bitcoin::Amount;
-use federation::Timestamp;
-use gateway::api::Reserves;
+use federation::{Key, Timestamp};
+use gateway::api::{AccountName, Reserves};
 use serde::Serialize;
 
 /// Lists at most this many names in a sentence.
@@ -68,6 +68,24 @@ pub(crate) fn names(names: &[String]) -> String {
 /// The word that the API uses for a plain enum.
 pub(crate) fn word(value: &impl Serialize) -> String {
     toml::Value::try_from(value).ok().and_then(|value| value.as_str().map(Into::into)).unwrap_or_default()
+}
+
+/// An account that money is about to be paid to. Half of all typos in hex are also keys, so hex has to be asked for.
+pub fn payee(text: &str) -> anyhow::Result<Key> {
+    let text = text.trim();
+    let account = match text.strip_prefix("hex:") {
+        Some(hex) => hex.parse()?,
+        None if text.parse::<Key>().is_ok() => anyhow::bail!(
+            "hex has no checksum, so a typo could lose the money. Give the ll1… form, which `custody keys show` \
+             prints, or write hex: before the digits"
+        ),
+        None => AccountName::checked(text)?.0,
+    };
+    anyhow::ensure!(
+        Key::point(&account).is_some(),
+        "the account is not a public key, so it could never withdraw"
+    );
+    Ok(account)
 }
 
 #[cfg(test)]

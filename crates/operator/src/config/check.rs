@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bulletin::Sighting;
-use federation::{Committee, Key, Position};
+use federation::{Committee, Height, Key, Position};
 use follower::Federation;
 use futures::future::join_all;
 use keys::{KeyFile, ReplicaKey, SignerKeys, SponsorKey};
@@ -14,7 +14,7 @@ use service::DataDir;
 use service::config::{load, resolve};
 use tokio::time::timeout;
 
-use super::role::Role;
+use super::{ledger, role::Role};
 use crate::card::replica_public_key;
 use crate::checks::Checks;
 use crate::log::Log;
@@ -40,10 +40,11 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             let keys = keys.map_err(|error| checker.checks.require("key_file", Err(error)));
             let ports = [("listen", config.listen), ("metrics", config.metrics)];
             checker.folder_and_ports(&config.data_dir, &federation, &ports);
-            checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
+            let oldest = checker.ledger(&config.ledger, &federation, ledger::SIGNERS_METHODS).await;
             let is_log_up = checker.bulletin(&federation).await?;
             if let Ok(keys) = keys {
-                checker.signer_keys(&keys, &federation, is_log_up).await?;
+                let settled = checker.signer_keys(&keys, &federation, is_log_up).await?;
+                checker.pruning(oldest, settled, federation.genesis.charter.params.start_height);
             }
         }
         Role::Bulletin => {
@@ -84,7 +85,9 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             });
             checker.checks.require("key_file", address);
             checker.folder_and_ports(&config.data_dir, &federation, &[("metrics", config.metrics)]);
-            checker.checks.require("ledger", ledger(&config.ledger, &federation).await);
+            let oldest = checker.ledger(&config.ledger, &federation, ledger::SPONSORS_METHODS).await;
+            let first = config.first_block.map(|height| Height(height.into()));
+            checker.pruning(oldest, None, first.unwrap_or(federation.genesis.charter.params.start_height));
             checker.bulletin(&federation).await?;
         }
     }
@@ -131,6 +134,25 @@ impl Checker<'_> {
         let listeners: Vec<_> = ports.iter().map(|(_, address)| service::bind(*address)).collect();
         for ((field, address), listener) in ports.iter().zip(listeners) {
             self.checks.require(field, listener.map(|_| format!("{address} is free")).map_err(Into::into));
+        }
+    }
+
+    /// Gives the height of the ledger node's oldest block.
+    async fn ledger(&mut self, url: &str, federation: &Federation, methods: &[&str]) -> Height {
+        Height(ledger::check(&mut self.checks, url, &federation.genesis.charter, methods).await.into())
+    }
+
+    /// The node needs the blocks from `needed` on. Where that is not known, it may need them from `first` on.
+    fn pruning(&mut self, oldest: Height, needed: Option<Height>, first: Height) {
+        let pruned = |needs, from| {
+            Err(anyhow!(
+                "the ledger node has pruned its blocks below {oldest}, and this node {needs} those from {from} on"
+            ))
+        };
+        match needed {
+            Some(needed) if needed < oldest => self.checks.require("ledger", pruned("needs", needed)),
+            None if first < oldest => self.checks.advise("ledger", pruned("may need", first)),
+            _ => {}
         }
     }
 
@@ -186,16 +208,18 @@ impl Checker<'_> {
     }
 
     /// Only today's state knows which cards have a share. Without it, the answer is no better than a warning.
+    /// Gives that state's settled height.
     async fn signer_keys(
         &mut self,
         keys: &SignerKeys,
         federation: &Federation,
         is_log_up: bool,
-    ) -> Result<()> {
+    ) -> Result<Option<Height>> {
         let log = match is_log_up {
             true => under_these_rules(Log::open_or_hand_on(federation.clone(), self.scratch).await)?,
-            false => Err(anyhow!("it is not running")),
+            false => Err(anyhow!("the log's replicas are down, out of reach or stalled")),
         };
+        let settled = log.as_ref().ok().map(|log| log.state().settled_height());
         match log {
             Ok(log) => {
                 let committees = log.state().serving_committees().map(|it| &**it);
@@ -212,7 +236,7 @@ impl Checker<'_> {
                 }
             }
         }
-        Ok(())
+        Ok(settled)
     }
 }
 
@@ -232,7 +256,7 @@ fn whose_signer_keys<'a>(
         let has_key = keys.encryption.iter().any(|key| card.encryption == key.public().into());
         ensure!(
             has_key,
-            "it lacks the encryption key on the card of {}: restore its newest backup",
+            "the key file lacks the encryption key on the card of {}: restore its newest backup",
             card.name
         );
         whose = format!("the keys of {}", card.name);
@@ -260,27 +284,4 @@ fn whose_replica_key(key: &ReplicaKey, federation: &Federation, is_log_up: bool)
         volume.number
     );
     whose.context("none of today's replicas has this key, so it is a spare until an amendment lists it")
-}
-
-async fn ledger(url: &str, federation: &Federation) -> Result<String> {
-    let (info, network) =
-        (chain::Client::new(url)?.get_blockchain_info().await?, federation.genesis.charter.network);
-    ensure!(
-        info.chain == network.to_core_arg(),
-        "it is on {}, but the federation is on {network}",
-        info.chain
-    );
-    ensure!(
-        !info.initial_block_download,
-        "it is still downloading blocks, at {} of {}",
-        info.blocks,
-        info.headers
-    );
-    let start_height = federation.genesis.charter.params.start_height;
-    ensure!(
-        u64::from(info.blocks) >= start_height.0,
-        "it is at height {}, below the genesis file's start_height of {start_height}: no key is made before that block",
-        info.blocks
-    );
-    Ok(format!("{network}, at height {}", info.blocks))
 }

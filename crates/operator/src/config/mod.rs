@@ -1,6 +1,7 @@
 //! Nodes' configuration files: writing one, and trying it before the node does.
 
 mod check;
+mod ledger;
 mod role;
 
 use std::path::Path;

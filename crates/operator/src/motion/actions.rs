@@ -101,7 +101,7 @@ pub fn abandon(state: &State, txid: Option<Txid>) -> Result<Action> {
 /// Fails if this ledger node has the deposit again, in a block or in its mempool. The log learns that only once it settles.
 pub async fn check_lost(state: &State, txid: Txid, ledger: Option<&str>) -> Result<String> {
     let Some(ledger) = ledger else { bail!("give `--ledger`, to see that it has not come back") };
-    let (ledger, vault) = (chain::Client::new(ledger)?, state.vault());
+    let (ledger, vault) = (chain::Client::patient(ledger)?, state.vault());
     let tip = ledger.get_blockchain_info().await?.blocks;
     ensure!(
         u64::from(tip) + 1 >= state.tip().0,
@@ -132,7 +132,7 @@ pub async fn check_lost(state: &State, txid: Txid, ledger: Option<&str>) -> Resu
 
 /// Fails if this ledger node lacks the block that a resume would go on from.
 pub async fn check_fork(state: &State, height: Height, ledger: &str) -> Result<String> {
-    let common = last_common_block(state, &chain::Client::new(ledger)?).await?;
+    let common = last_common_block(state, &chain::Client::patient(ledger)?).await?;
     ensure!(height <= common, "your ledger node has no settled block above {common}: make a new motion");
     Ok("your ledger node has it".into())
 }

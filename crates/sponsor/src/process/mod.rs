@@ -21,7 +21,7 @@ use crate::Sponsor;
 pub async fn run(file: &Path) -> Result<()> {
     let shutdown = service::shutdown();
     let setup = Setup::load(file)?;
-    let (node, key) = (setup.node()?, setup.unlock()?);
+    let (node, key) = (setup.node(chain::Client::new)?, setup.unlock()?);
     let data = DataDir::lock(setup.data_dir())?;
     setup.federation.claim(data.path()).await?;
     let probes = Probes::install();

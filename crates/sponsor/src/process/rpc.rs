@@ -20,12 +20,12 @@ pub struct Rpc {
 }
 
 impl Rpc {
-    /// The node at this URL, which must be on `network` if one is given.
+    /// This client's node, which must be on `network` if one is given.
     ///
     /// # Panics
     /// Outside a Tokio runtime.
-    pub fn new(url: &str, network: Option<Network>) -> Result<Self, Error> {
-        Ok(Self { client: Client::new(url)?, network, runtime: Handle::current() })
+    pub fn new(client: Client, network: Option<Network>) -> Self {
+        Self { client, network, runtime: Handle::current() }
     }
 
     /// Fails unless the node's chain can be believed to be today's, and otherwise returns its network.

@@ -49,8 +49,9 @@ impl Setup {
     ///
     /// # Panics
     /// Outside a Tokio runtime.
-    pub fn node(&self) -> Result<Rpc> {
-        Rpc::new(&self.config.ledger, Some(self.federation.genesis.charter.network)).context("`ledger`")
+    pub fn node(&self, connect: fn(&str) -> Result<chain::Client, chain::Error>) -> Result<Rpc> {
+        let client = connect(&self.config.ledger).context("`ledger`")?;
+        Ok(Rpc::new(client, Some(self.federation.genesis.charter.network)))
     }
 
     /// The wallet as the sponsor last saved it, unless that is missing, damaged, or began at another block.

@@ -9,6 +9,7 @@ mod cuts;
 mod documents;
 mod founders;
 mod hardware;
+mod ledger_nodes;
 mod machine;
 mod mistakes;
 mod payer;

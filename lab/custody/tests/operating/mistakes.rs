@@ -179,10 +179,14 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
     machine.set("ENDPOINT", "a:1").set("PEER", "a:2").set("CLIENT", "a:3");
     let custodian = machine.step("cold-key").await;
     machine.set("CUSTODIAN", &custodian);
+    assert!(
+        machine.run("custody keys new sponsor --out weak.key 2>&1").await.contains("the passphrase is weak")
+    );
     for step in ["draft-card", "sign-card", "replica-card"] {
         machine.step(step).await;
     }
-    machine.run("sed s/a:1/b:1/ alice.card > forged; echo $CUSTODIAN,700 > balances; cat balances balances > twice").await;
+    machine.run("sed s/a:1/b:1/ alice.card > forged; echo hex:$CUSTODIAN,700 > balances; cat balances balances > twice").await;
+    machine.run("sed s/hex:// balances > unchecked; echo account,amount > empty").await;
     let assemble = "custody genesis assemble --replicas alice.replica";
     for (options, why) in [
         ("--network regtest --members alice.draft", "not a signed member's card"),
@@ -190,6 +194,8 @@ async fn a_genesis_file_is_assembled_only_from_sound_cards_settings_and_balances
         ("--network regtest --members alice.card alice.card", "repeats a name or a key"),
         ("--network regtest --members alice.card --set depth=6", "no parameter `depth`"),
         ("--network regtest --members alice.card --balances-file twice", "twice"),
+        ("--network regtest --members alice.card --balances-file unchecked", "line 1: hex has no checksum"),
+        ("--network regtest --members alice.card --balances-file empty", "lists no account"),
         ("--network bitcoin --members alice.card --set start_height=1", "--set: block_interval_ms, grace"),
     ] {
         machine.assert_fails(&format!("{assemble} {options}"), why).await;

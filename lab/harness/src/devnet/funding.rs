@@ -40,7 +40,7 @@ impl Devnet {
         if self.dir.join(FUNDED).exists() {
             return Ok(());
         }
-        let coins = money::read_lines(&self.dir.join(COINS), money::amount)?;
+        let coins = money::read_coins(&self.dir.join(COINS))?;
         eventually("the ledger to answer", async || {
             Ok(self.ledger.client().get_blockchain_info().await.ok())
         })

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use federation::{Amount, Digest, Key};
+use gateway::api::AccountName;
+use operator::table;
 use rand_distr::{Distribution, LogNormal};
 
 use super::{Options, Usage, addresses::are_deposits};
@@ -25,7 +27,7 @@ impl Money {
         let listed = options.balances_file.as_deref().map(read_balances).transpose()?;
         let owed = total(listed.iter().flatten().map(|(_, balance)| *balance))?;
         let coins = match &options.coins_file {
-            Some(file) => read_lines(file, amount)?,
+            Some(file) => read_coins(file)?,
             None => generate_coins(options.coins, owed),
         };
         let vault = total(coins.iter().copied())?;
@@ -75,23 +77,13 @@ fn total(mut amounts: impl Iterator<Item = Amount>) -> Result<Amount> {
     sum.context("the amounts come to more than 21 million coins")
 }
 
+/// Its money is not real, so plain hex will do.
 fn read_balances(file: &Path) -> Result<Vec<(Key, Amount)>> {
-    read_lines(file, |line| {
-        let (account, balance) = line.split_once(',').context("expected `account,amount`")?;
-        Ok((account.trim().parse().context("an account is 64 hex digits")?, amount(balance)?))
+    table::read(file, ["account", "amount"], |[account, balance]| {
+        Ok((account.trim_start_matches("hex:").parse::<AccountName>()?.0, table::amount(balance)?))
     })
 }
 
-pub(super) fn amount(text: &str) -> Result<Amount> {
-    let amount = Amount::from_sat(text.trim().parse().context("an amount is a whole number of satoshis")?);
-    ensure!(amount <= Amount::MAX_MONEY, "the amount is more than 21 million coins");
-    Ok(amount)
-}
-
-/// Parses each line that is not blank or a `#` comment.
-pub(super) fn read_lines<T>(file: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let lines =
-        text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
-    lines.map(|(line, number)| parse(line).with_context(|| format!("{}:{number}", file.display()))).collect()
+pub(super) fn read_coins(file: &Path) -> Result<Vec<Amount>> {
+    table::read(file, ["amount"], |[amount]| table::amount(amount))
 }

@@ -6,13 +6,12 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use service::Ports;
 
 use super::{
     Node, Options, Role, Usage,
     layout::{CONFIG, DATA, LEDGER},
-    money::read_lines,
 };
 
 /// Names every node, the ledger first, and gives it a host and ports that no other node has on any host.
@@ -66,9 +65,8 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
 }
 
 fn read_hosts(file: &Path) -> Result<BTreeMap<String, String>> {
-    let lines = read_lines(file, |line| {
-        let (node, host) = line.split_once(',').context("expected `node,host`")?;
-        Ok((node.trim().to_string(), host.trim().trim_matches(['[', ']']).to_string()))
+    let lines = operator::table::read(file, ["node", "host"], |[node, host]| {
+        Ok((node.to_string(), host.trim_matches(['[', ']']).to_string()))
     })?;
     Ok(lines.into_iter().collect())
 }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chain::{RpcError, code};
-use serde_json::Value;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
 use super::body::Shares;
 use super::node::Node;
@@ -36,6 +36,10 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
     let takes = |names| Params::new(json, names);
     let result = match method {
         "getblockchaininfo" => takes(&[]).map(|_| blocks::info(node)),
+        // Its miner stands for the network.
+        "getnetworkinfo" => {
+            takes(&[]).map(|_| json!({ "version": 310_000, "localrelay": true, "connections": 1 }))
+        }
         "getblockcount" => takes(&[]).map(|_| node.tip().1.into()),
         "getbestblockhash" => takes(&[]).map(|_| node.tip().0.to_string().into()),
         "getblockhash" => blocks::hash_at(node, takes(&["height"])?),
