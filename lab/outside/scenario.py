@@ -227,7 +227,10 @@ class Scenario:
         async def is_one_let_go():
             members = (await self.clients.get("/v1/members", 0))["body"] or {}
             is_told = any(member["switch_off"] == "for_good" for member in members.get("items", []))
-            return is_told or self.miner.tip > give_up_at
+            # A bequest that ended after the miner had stopped would change the epochs between the last reads.
+            epochs = ((await self.clients.get("/v1/epochs", 0))["body"] or {}).get("items")
+            is_over = epochs and all(epoch["key_state"] != "awaiting_bequest" for epoch in epochs)
+            return is_told and is_over or self.miner.tip > give_up_at
 
         if not await is_one_let_go():
             await until("a member to be let go", is_one_let_go)
