@@ -14,10 +14,11 @@ CLAUSES = {
     "apart": "held coins that are kept apart are spent only with each other, and only to the federation",
     "landed": "a planned transaction is in the final chain, and was shown as settled with its block",
     "batched": "a batch stays open for `batch_interval_ms`, unless that is waived, and no longer than it must",
-    "turns": "no payout was planned while the log lacked the signatures of two earlier turns",
+    "turns": "behind two unsigned turns only a request closed a batch, and left at most 12 payouts and 330 inputs unsigned",
 }
 
 MAX_VBYTES, MAX_INPUTS, QUIET_MS, LONGEST_GAP_MS = 10_000, 165, 1_000, 30_000
+MAX_UNSIGNED_PAYOUTS = 12
 
 
 def check(facts):
@@ -59,7 +60,7 @@ def check_transaction(facts, transaction, position):
 
 
 def unsigned_turns(facts):
-    """By position, the turns that were in flight at its end, and for which the log had no valid signatures."""
+    """By position, the payouts that were in flight at its end, and for which the log had no valid signatures."""
     offers, unsigned = defaultdict(list), defaultdict(set)
     for entry in facts.entries["signed"]:
         offers[entry.number].append(entry)
@@ -71,7 +72,7 @@ def unsigned_turns(facts):
         valid = (entry for entry in whole if all(map(verifies, keys, messages, entry.signatures)))
         end = min([facts.settlement_of(txid), len(facts.log) + 1, *(entry.position for entry in islice(valid, 1))])
         for position in range(facts.planned_at[txid], end):
-            unsigned[position].add(facts.turns[txid])
+            unsigned[position].add(txid)
     return unsigned
 
 
@@ -142,9 +143,12 @@ def check_batches(facts):
         is_forced = is_forced or cannot_pay(facts, signers[txid], close, uptime)
         may_be_cut = may_be_cut or is_forced
         is_late = close > start and waited(uptime, start, close - 1) >= max(due, last_close + gap_at(close - 1))
-        is_late = is_late and len(unsigned[close - 1]) < 2
+        is_late = is_late and len({facts.turns[each] for each in unsigned[close - 1]}) < 2
         # A withdrawal in parts closes the open batch, and takes the turn after it at once.
-        earlier = [turn for turn in unsigned[close] if turn < facts.turns[txid]]
-        yield "turns", len(earlier) < 2 + (txid in in_parts and last_position == close) or is_forced, (txid, earlier)
+        earlier = [each for each in unsigned[close] if facts.turns[each] < facts.turns[txid]]
+        has_turn = len({facts.turns[each] for each in earlier}) < 2 + (txid in in_parts and last_position == close)
+        inputs = sum(len(facts.seen[each].inputs) for each in [*earlier, txid])
+        may_queue = txid not in in_parts and len(earlier) < MAX_UNSIGNED_PAYOUTS and inputs <= 2 * MAX_INPUTS
+        yield "turns", has_turn or (may_queue and following.get("position") == close) or is_forced, (txid, earlier)
         yield "batched", (waited(uptime, start, close) >= due or may_be_cut) and not is_late, (txid, start, close)
         last_close, last_position = uptime[close], close

@@ -70,7 +70,7 @@ fn payouts(world: &World) -> usize {
 }
 
 #[test]
-fn no_more_than_two_payouts_and_a_batch_wait_for_signatures() {
+fn no_more_than_twelve_full_payouts_and_a_batch_wait_for_signatures() {
     let mut world = World::funded(Params::default(), &[BTC; 200]);
     world.unsigned.insert(Epoch(0));
     let requests: Vec<_> = (0..14_000).map(|_| world.request(1_000)).collect();
@@ -79,7 +79,7 @@ fn no_more_than_two_payouts_and_a_batch_wait_for_signatures() {
     world.wait(1_000);
     assert_eq!(
         (payouts(&world), world.state.batched().count(), world.state.batch_deadline()),
-        (2, 318, None)
+        (12, 318, None)
     );
     assert!(is_awaiting_signatures(&world.ask(&requests[13_999])));
 

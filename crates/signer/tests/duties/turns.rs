@@ -63,6 +63,18 @@ fn members_that_share_one_distant_ledger_node_form_no_queue() {
     assert!(longest_wait(&mut world, ms(20_000)) <= 3 * (170 + 170) + 50);
 }
 
+/// After a failed turn of the log's leader, one block brings all of a second's requests. A payout holds 227 of these.
+#[test]
+fn a_thousand_requests_in_one_block_are_all_accepted_and_take_five_turns() {
+    let mut world = eager_world(20, |from, to| DELAYS_MS[from % 5][to % 5]);
+    world.has_near_nodes = true;
+    (0..1_000).for_each(|_| world.withdraw(1_000));
+    world.run_for(ms(50));
+    assert_eq!(world.accepted.len(), 1_000);
+    world.run_until("the payouts", |world| world.longest_since_acceptance().is_some());
+    assert!(worst(&[world.longest_since_acceptance().unwrap()]) <= 5 * 120 + 50);
+}
+
 #[test]
 fn a_ledger_node_that_is_seconds_away_calls_up_no_stand_by() {
     let mut world = eager_world(7, |from, to| if from.max(to) == CENTRE { 700 } else { 1 });
