@@ -1,8 +1,9 @@
 //! A gateway's configuration file.
 
-use std::{net::SocketAddr, num::NonZero, path::PathBuf};
+use std::{collections::BTreeMap, net::SocketAddr, num::NonZero, path::PathBuf};
 
-use serde::{Deserialize, Serialize};
+use axum::http::uri::Authority;
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 /// Relative paths start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub struct Config {
     /// A withdrawal is answered 503 if it has no decision after this long.
     #[serde(default = "default_decision_timeout_ms")]
     pub decision_timeout_ms: u64,
+    /// The sponsors whose wallets the dashboard shows: a name for each, and the `host:port` of its `metrics`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "hosts_and_ports")]
+    pub sponsors: BTreeMap<String, String>,
     /// The federation, and how to reach its log. An empty index is built from the newest bookmark, or else from genesis.
     pub follower: follower::Config,
 }
@@ -43,8 +47,17 @@ impl Config {
             max_connections: default_max_connections(),
             idle_timeout_ms: default_idle_timeout_ms(),
             decision_timeout_ms: default_decision_timeout_ms(),
+            sponsors: BTreeMap::new(),
             follower: follower::Config::new(genesis),
         }
+    }
+}
+
+fn hosts_and_ports<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<String, String>, D::Error> {
+    let all = BTreeMap::<String, String>::deserialize(from)?;
+    match all.values().find(|it| !it.parse::<Authority>().is_ok_and(|it| it.port().is_some())) {
+        Some(bad) => Err(D::Error::custom(format!("expected host:port, found {bad:?}"))),
+        None => Ok(all),
     }
 }
 

@@ -10,8 +10,8 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, present::Present,
-    pruner::Pruner, replicas::ReplicaWatch, shared::Gateway, view::View, waiters::Waiters,
-    waits::WaitHistory,
+    pruner::Pruner, replicas::ReplicaWatch, shared::Gateway, sponsors::SponsorWatch, view::View,
+    waiters::Waiters, waits::WaitHistory,
 };
 
 const MAX_EVENT_STREAMS: usize = 512;
@@ -57,6 +57,8 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         progress: follower.progress(),
         present: Present::default(),
         replica_watch: ReplicaWatch::new(federation.clone()),
+        sponsor_watch: SponsorWatch::new(config.sponsors.clone()),
+        last_shed: Mutex::default(),
         waits,
         wanted_start: Mutex::default(),
         disk_alarm: Default::default(),
@@ -78,6 +80,7 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         stopped = indexer => stopped.expect("a panic ends the process"),
         Err(error) = service::http::serve_apart(listener, http::router(&gateway, &probes), limits) => Err(error.into()),
         never = gateway.replica_watch.run() => match never {},
+        never = gateway.sponsor_watch.run() => match never {},
         never = gateway.present.run(&gateway.progress, &gateway.views) => match never {},
         never = report_readiness(&gateway, &probes) => never,
     }

@@ -1,6 +1,9 @@
 //! What the HTTP handlers and the indexer share.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use federation::State;
 use follower::{Progress, Writer};
@@ -14,10 +17,14 @@ use crate::{
     present::Present,
     problem::Fault,
     replicas::ReplicaWatch,
+    sponsors::SponsorWatch,
     view::View,
     waiters::Waiters,
     waits::WaitHistory,
 };
+
+/// For this long after it has turned a call away for lack of room, a gateway's verdict says so.
+const SHED_IS_TOLD_FOR: Duration = Duration::from_secs(10);
 
 /// One running gateway.
 pub(crate) struct Gateway {
@@ -32,6 +39,9 @@ pub(crate) struct Gateway {
     pub progress: Progress,
     pub present: Present,
     pub replica_watch: ReplicaWatch,
+    pub sponsor_watch: SponsorWatch,
+    /// When a call was last turned away for lack of room, and why.
+    pub last_shed: Mutex<Option<(Instant, String)>>,
     pub waits: Mutex<WaitHistory>,
     /// Where the [pruner](crate::pruner) wants the index to begin.
     pub wanted_start: Mutex<crate::index::Start>,
@@ -53,13 +63,12 @@ impl Gateway {
 
     /// What is wrong with our hold on the log, given whether the caller has reached the present.
     pub fn doubt(&self, is_present: bool) -> Doubt {
-        let unconfirmed_for = self.present.unconfirmed_for();
+        let (stalled_for, unconfirmed_for) = (self.progress.stalled_for(), self.present.unconfirmed_for());
         // Polls can show the present while the log stands still, but then nothing is accepted.
-        let lags = self.progress.stalled_for().is_some()
-            || unconfirmed_for.is_none() && !(is_present && self.is_caught_up());
+        let lags = stalled_for.is_some() || unconfirmed_for.is_none() && !(is_present && self.is_caught_up());
         let mut unbounded = self.replica_watch.with_unbounded_disks();
         unbounded.extend(self.disk_alarm.is_raised().then(|| "this gateway".into()));
-        Doubt { lags, unconfirmed_for, unbounded, cause: self.progress.doubt() }
+        Doubt { lags, stalled_for, unconfirmed_for, unbounded, cause: self.progress.doubt() }
     }
 
     /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed
@@ -103,6 +112,16 @@ impl Gateway {
     /// The problem to answer with, at the newest position.
     pub fn problem(&self, fault: Fault) -> Problem {
         let is_unconfirmed = matches!(fault, Fault::CatchingUp) && self.present.unconfirmed_for().is_some();
-        if is_unconfirmed { Fault::Unconfirmed } else { fault }.at(self.view().state.position())
+        let problem =
+            if is_unconfirmed { Fault::Unconfirmed } else { fault }.at(self.view().state.position());
+        if problem.is_shed() || matches!(&*problem.code, "awaiting_signatures" | "limited") {
+            *self.last_shed.lock() = Some((Instant::now(), problem.detail.clone()));
+        }
+        problem
+    }
+
+    /// Why a call has just been turned away for lack of room, if one has.
+    pub fn recent_shed(&self) -> Option<String> {
+        self.last_shed.lock().clone().filter(|(at, _)| at.elapsed() < SHED_IS_TOLD_FOR).map(|(_, why)| why)
     }
 }

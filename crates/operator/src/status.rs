@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use federation::bequests::KeyState;
 use federation::{Epoch, FeeRate};
 use gateway::Client;
-use gateway::api::{self, Alarm, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff};
+use gateway::api::{
+    self, Alarm, Health, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff,
+};
 use serde::Serialize;
 
 use crate::words::{cover, date, names, sat, span, word};
@@ -24,6 +26,7 @@ pub struct Status {
     members: Vec<Member>,
     replicas: Replicas,
     alarms: Vec<Alarm>,
+    health: Option<Health>,
 }
 
 impl Status {
@@ -48,6 +51,7 @@ impl Status {
             members: serving.collect(),
             replicas,
             alarms: alarms.items,
+            health: alarms.health,
         })
     }
 }
@@ -63,6 +67,7 @@ impl fmt::Display for Status {
             _ if status.caught_up => String::new(),
             _ => "; STALE: the gateway is not caught up".to_owned(),
         };
+        write_health(f, self.health.as_ref())?;
         writeln!(f, "Federation\t{}, rules {}", status.federation_id, status.rules)?;
         writeln!(
             f,
@@ -144,27 +149,37 @@ fn write_retired(f: &mut fmt::Formatter<'_>, alike: &[follower::EpochView]) -> f
 /// All that a gateway tells before it has caught up. While the log stands still, it never does.
 pub struct LogStatus {
     replicas: Replicas,
-    alarms: Vec<Alarm>,
+    alarms: api::Alarms,
 }
 
 impl LogStatus {
     /// Asks the gateway.
     pub async fn fetch(gateway: &Client) -> Result<Self> {
-        let alarms = gateway.early_alarms().await?.items;
+        let alarms = gateway.early_alarms().await?;
         Ok(Self { replicas: gateway.replicas().await?, alarms })
     }
 }
 
 impl fmt::Display for LogStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write_health(f, self.alarms.health.as_ref())?;
         write_quorum(f, &self.replicas)?;
         write_replicas(f, &self.replicas)?;
-        write_alarms(f, &self.alarms)
+        write_alarms(f, &self.alarms.items)
     }
 }
 
+fn write_health(f: &mut fmt::Formatter<'_>, health: Option<&Health>) -> fmt::Result {
+    let Some(Health { level, title, cause, advice, requests, signer_margin, .. }) = health else {
+        return Ok(());
+    };
+    writeln!(f, "Verdict\t{}: {title}\nCause\t{cause}\nTo do\t{advice}", word(level))?;
+    let signers = signer_margin.map_or("unknown".into(), |margin| outlook(margin, "too few"));
+    writeln!(f, "Requests\t{}\nSigners\t{signers}\n", word(requests).replace('_', " "))
+}
+
 fn write_alarms(f: &mut fmt::Formatter<'_>, alarms: &[Alarm]) -> fmt::Result {
-    alarms.iter().try_for_each(|Alarm { code, severity, message }| {
+    alarms.iter().try_for_each(|Alarm { code, severity, message, .. }| {
         let severity = if *severity == Severity::Critical { "CRITICAL" } else { "warning" };
         writeln!(f, "{severity} ({code}): {message}")
     })

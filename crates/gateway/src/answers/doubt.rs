@@ -9,6 +9,8 @@ use federation::{Card, State};
 pub(crate) struct Doubt {
     /// The log stands still, or it lacks recent blocks, or cannot tell.
     pub lags: bool,
+    /// For how long no replica has shown it a new block, once that is a stall.
+    pub stalled_for: Option<Duration>,
     /// For how long the members have confirmed none of the blocks that it has.
     pub unconfirmed_for: Option<Duration>,
     /// The nodes that cannot keep their disks within their limits.
@@ -18,13 +20,21 @@ pub(crate) struct Doubt {
 }
 
 impl Doubt {
-    /// `state` is the newest, whose reports show who has stopped.
+    /// Whether the gateway has the present, on a log that grows.
+    pub fn is_none(&self) -> bool {
+        !self.lags && self.unconfirmed_for.is_none()
+    }
+
     pub fn unconfirmed(&self, state: &State) -> Option<String> {
+        let who = self.who_fails_to_confirm(state)?;
+        Some(format!("{who} The other alarms, and the members' health, are from unconfirmed blocks."))
+    }
+
+    /// `state` is the newest, whose reports show who has stopped.
+    pub fn who_fails_to_confirm(&self, state: &State) -> Option<String> {
         let seconds = self.unconfirmed_for?.as_secs();
-        let mut text = format!(
-            "The members have confirmed no block for {seconds} s, so requests and reads get 503. The other alarms, and \
-             the members' health, are from unconfirmed blocks."
-        );
+        let mut text =
+            format!("The members have confirmed no block for {seconds} s, so requests and reads get 503.");
         if let Some(cause) = &self.cause {
             text += &format!(" The cause: {cause}.");
         }

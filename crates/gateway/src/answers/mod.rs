@@ -1,9 +1,12 @@
 //! Turns a [`View`](crate::view::View) into the API's answers.
 
+mod advice;
 pub(crate) mod alarms;
 pub(crate) mod doubt;
 pub(crate) mod funds;
+pub(crate) mod health;
 pub(crate) mod members;
+pub(crate) mod overview;
 pub(crate) mod replicas;
 mod retired;
 pub(crate) mod rotation;

@@ -277,6 +277,12 @@ pub struct Alarm {
     pub severity: Severity,
     /// What is wrong, in a sentence.
     pub message: String,
+    /// The same in a few words.
+    #[serde(default)]
+    pub title: String,
+    /// The first thing to do about it.
+    #[serde(default)]
+    pub advice: String,
 }
 
 /// How urgent an alarm is.

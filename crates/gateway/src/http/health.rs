@@ -1,0 +1,76 @@
+//! The two reads that give the verdict. Both can be had from a gateway that has not caught up since its start.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
+
+use super::{Shared, extract::Query};
+use crate::{
+    answers::{alarms, doubt::Doubt, health::Evidence, members, overview::known},
+    api::{AlarmQuery, Alarms, Overview, Problem},
+    problem::Fault,
+    shared::Gateway,
+    view::View,
+};
+
+/// What an operator should look at, the most urgent first, and one verdict on it all.
+#[utoipa::path(get, path = "/v1/alarms", params(AlarmQuery), responses((status = 200, body = Alarms)))]
+pub(super) async fn alarms(
+    State(gateway): State<Shared>,
+    Query(query): Query<AlarmQuery>,
+) -> Result<Json<Alarms>, Problem> {
+    let caught_up = gateway.present().await.is_ok();
+    let (view, doubt) = (gateway.view(), gateway.doubt(caught_up));
+    let state = if caught_up { Arc::clone(&view.state) } else { gateway.state_to_diagnose() };
+    if !view.started && query.allow_old != Some(true) {
+        return Err(gateway.problem(Fault::CatchingUp));
+    }
+    let read = move |view: &View| {
+        let evidence = evidence(&gateway, view, &state, doubt);
+        Alarms {
+            position: state.position(),
+            caught_up,
+            health: Some(evidence.health()),
+            items: evidence.alarms,
+        }
+    };
+    Ok(Json(view.read(read).await))
+}
+
+/// All that the dashboard shows: the verdict, and the last confirmed state that this gateway has, however old.
+#[utoipa::path(get, path = "/v1/overview", responses((status = 200, body = Overview)))]
+pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
+    let is_present = gateway.present().await.is_ok();
+    let (view, doubt) = (gateway.view(), gateway.doubt(is_present));
+    let read = move |view: &View| {
+        let (state, caught_up) = (&view.state, doubt.is_none());
+        let mut evidence = evidence(&gateway, view, state, doubt);
+        if let Some(alarm) = evidence.alarms.iter_mut().find(|alarm| alarm.code == "unconfirmed") {
+            let newest = gateway.state_to_diagnose();
+            alarm.message = evidence.doubt.who_fails_to_confirm(&newest).unwrap_or_default();
+            evidence.keys = members::margins(&newest);
+        }
+        let health = evidence.health();
+        let Evidence { alarms, doubt, replicas, sponsors, .. } = evidence;
+        let known = (view.started || state.active().is_some() && view.is_confirmed()).then(|| {
+            let waits = gateway.waits.lock().show(state, caught_up);
+            known(view, &doubt, &replicas, waits)
+        });
+        let (federation_id, position) = (*state.id(), state.position());
+        Overview { federation_id, position, caught_up, health, alarms, replicas, sponsors, known }
+    };
+    Json(view.read(read).await)
+}
+
+fn evidence(gateway: &Gateway, view: &View, state: &federation::State, doubt: Doubt) -> Evidence {
+    let replicas = gateway.replicas();
+    Evidence {
+        alarms: alarms::raised(state, &replicas, &doubt, view.started),
+        doubt,
+        deferral: state.deferral(),
+        shed: gateway.recent_shed(),
+        keys: members::margins(state),
+        replicas,
+        sponsors: gateway.sponsor_watch.seen(),
+    }
+}
