@@ -57,8 +57,13 @@ pub(super) fn sponsor_config(
     }
 }
 
-pub(super) fn gateway_config(node: &Node, follower: &follower::Config) -> gateway::Config {
+pub(super) fn gateway_config<'a>(
+    node: &Node,
+    follower: &follower::Config,
+    sponsors: impl Iterator<Item = &'a Node>,
+) -> gateway::Config {
     gateway::Config {
+        sponsors: sponsors.map(|it| (it.name.clone(), it.address(it.ports[0]))).collect(),
         follower: follower.clone(),
         ..gateway::Config::new(listen(node, 0), genesis_file(), DATA)
     }
