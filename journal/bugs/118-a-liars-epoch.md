@@ -11,7 +11,7 @@ And during a halt the dashboard still gave the address and its terms, while the 
 
 **Fix.** `epoch` is `null` if the gateways differ on it. During a halt the panel says "Do not pay", and shows no address.
 
-**Tests.** `no_liar_chooses_the_epoch_of_a_deposit_address`, and `halt` in `lab/gateway-checks/dashboard.py`. Both failed before. The tester's case now finds no fault.
+**Tests.** `no_liar_chooses_the_epoch_of_a_deposit_address`, and a check of the dashboard, which is now in `a_withdrawal_follows_a_deep_reorganisation` in `lab/gateway-checks/on_call.py`. Both failed before. The tester's case now finds no fault.
 
 **Cost.** That field can be `null`.
 

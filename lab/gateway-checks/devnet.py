@@ -6,6 +6,7 @@ import hashlib
 import json
 import os
 import random
+import select
 import signal
 import socket
 import subprocess
@@ -24,6 +25,7 @@ from coincurve import PrivateKey
 RECIPIENT = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080"
 RECIPIENT_SCRIPT = bytes.fromhex("0014751e76e8199196d454941c45d1b3a323f1433bd6")
 PORTS_PER_LOCK = 16
+PATIENCE_S = 120
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -36,10 +38,27 @@ def call(url, body=None, headers=None):
         return json.load(error)
 
 
+def eventually(ask, test):
+    """The first answer that passes the test."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not test(answer := ask()):
+        assert time.monotonic() < deadline, answer
+        time.sleep(0.1)
+    return answer
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 class Devnet:
+    gateway: str
+
     def __init__(self, binary, folder):
         self.binary, self.folder = binary, folder
         self.accounts = [PrivateKey() for _ in range(20)]
+        self.restarted = {}
 
     def custody(self, verb, *options):
         subprocess.run([self.binary, "devnet", verb, self.folder / "net", *options], check=True)
@@ -67,7 +86,28 @@ class Devnet:
     def signal(self, names, number):
         for node in self.manifest()["nodes"]:
             if node["name"] in names:
-                os.kill(node["pid"], number)
+                os.kill(self.pid(node), number)
+
+    def node(self, name):
+        return next(node for node in self.manifest()["nodes"] if node["name"] == name)
+
+    def pid(self, node):
+        return self.restarted[node["name"]].pid if node["name"] in self.restarted else node["pid"]
+
+    def kill(self, *names):
+        """Returns once they have ended, and so let go of their ports and folders."""
+        for name in names:
+            process = os.pidfd_open(self.pid(self.node(name)))
+            signal.pidfd_send_signal(process, signal.SIGKILL)
+            assert select.select([process], [], [], PATIENCE_S)[0], f"{name} has not ended"
+            os.close(process)
+
+    def start(self, name):
+        """Returns once it listens. `devnet up` would wait until it is ready."""
+        node, folder = self.node(name), self.folder / "net"
+        with open(folder / name / "log", "a") as log:
+            self.restarted[name] = subprocess.Popen([self.binary, *node["command"]], cwd=folder, stdout=log, stderr=log)
+        eventually(lambda: node["ports"][0], is_listening)
 
     @contextlib.contextmanager
     def paused(self, *names):
@@ -79,6 +119,10 @@ class Devnet:
 
     def get(self, path):
         return call(f"{self.gateway}/v1/{path}")
+
+    def until(self, path, test=bool):
+        """The first answer that is from the present, and passes the test."""
+        return eventually(lambda: self.get(path), lambda it: "code" not in it and it.get("caught_up", True) and test(it))
 
     def ledger(self, method, *params):
         url = urllib.parse.urlsplit(self.manifest()["ledger"])

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import dashboard
 import devnet as devnets
+import on_call
 import proofs
 import schema
 
@@ -33,6 +34,8 @@ def run_fuzzer(devnet, seed, parameters):
     command += ["--suppress-health-check", "too_slow"]
     hooks = str(Path(__file__).with_name("hooks.py"))
     environment = os.environ | {"NO_PROXY": "127.0.0.1", "SCHEMATHESIS_HOOKS": hooks, "PYTHONDONTWRITEBYTECODE": "1"}
+    # The order of sets would otherwise give one seed different inputs.
+    environment["PYTHONHASHSEED"] = "0"
     return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
 
 
@@ -62,7 +65,11 @@ def main(binary, screenshots):
         dashboard.check(devnet, screenshots)
         schema.check(devnet)
         proofs.check(devnet)
-        fuzz(devnet)
+        # The troubles have a devnet of their own, and mostly wait.
+        with ThreadPoolExecutor() as pool:
+            fuzzing = pool.submit(fuzz, devnet)
+            on_call.check(binary, screenshots)
+            fuzzing.result()
         lint_metrics(devnet)
 
 

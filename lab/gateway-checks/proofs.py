@@ -120,11 +120,11 @@ def check(devnet):
         assert time.monotonic() < deadline, answer
         time.sleep(0.2)
     newest, decided = verify(genesis, answer["proof"])
-    assert [key.hex() for key in newest["active"]] == [devnet.get("epochs")["items"][-1]["group_key"]]
+    assert [key.hex() for key in newest["active"]] == [devnet.until("epochs")["items"][-1]["group_key"]]
 
     id, account = uuid.UUID(request["id"]).bytes, bytes.fromhex(request["account"])
     message, fate = decided[id[:6] + hashlib.sha256(id + account).digest()[:16]]
     signed = devnet.federation_id + account + id + request["amount"].to_bytes(8) + devnets.RECIPIENT_SCRIPT
     assert message == tagged("ledgerline/withdrawal/v1", signed)
-    assert fate.items() <= devnet.get(f"withdrawals/{path}").items()
+    assert fate.items() <= devnet.until(f"withdrawals/{path}").items()
     print(f"proofs: one of {len(answer['proof']) // 2} bytes is as documented")

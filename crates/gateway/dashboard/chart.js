@@ -1,12 +1,12 @@
 // Withdrawal waits over the last minutes, with the handovers marked.
 
-import { duration, empty, h, legend, show } from "./dom.js";
+import { ago, duration, empty, h, legend, show } from "./dom.js";
 
 const HEIGHT = 190;
 const MARGIN = { top: 8, right: 4, bottom: 22, left: 52 };
 const WINDOWS_MS = [30e3, 60e3, 120e3, 300e3, 600e3];
 
-export function drawWaits({ status, waits, epochs }) {
+export function drawWaits({ status, waits, epochs, live }) {
   const seconds = waits.items;
   if (!seconds.length) return show("waits", empty("No withdrawal has been paid in the last ten minutes."));
   const width = document.getElementById("waits").clientWidth;
@@ -20,10 +20,9 @@ export function drawWaits({ status, waits, epochs }) {
     h("line", { x1: MARGIN.left, x2: width - MARGIN.right, y1: y(ms), y2: y(ms) }),
     h("text", { x: MARGIN.left - 8, y: y(ms) + 4, "text-anchor": "end" }, ms ? duration(ms) : "0"),
   ];
-  const moment = (ago, anchor) =>
-    h("text", { x: x(status.time - ago), y: HEIGHT - 4, "text-anchor": anchor }, ago ? `${duration(ago)} ago` : "now");
+  const moment = (ms, anchor) => h("text", { x: x(status.time - ms), y: HEIGHT - 4, "text-anchor": anchor }, ago(ms, live));
   const handover = (successor, index) => {
-    const [from, to] = [x(successor.activated_time), x(epochs.items[index].retired_time ?? status.time)];
+    const [from, to] = [x(successor.activated_time), x(epochs[index].retired_time ?? status.time)];
     return h("rect.band", { x: from, width: to - from, y: MARGIN.top, height: plotHeight });
   };
   // A second without a payout breaks the line, and one on its own shows as a dot.
@@ -35,7 +34,7 @@ export function drawWaits({ status, waits, epochs }) {
     return h(`path.${tone}`, { d: seconds.map(point).join("") });
   };
   const parts = [
-    epochs.items.slice(1).map(handover),
+    epochs.slice(1).map(handover),
     [0, top / 2, top].flatMap(level),
     [moment(span, "start"), moment(span / 2, "middle"), moment(0, "end")],
     [curve("p50_ms", "good"), curve("p99_ms", "busy")],

@@ -1,105 +1,68 @@
-// Polls the API, draws every panel from what came back, and says when that is no longer the present.
+// Polls the overview, and draws every panel from it. Whatever may not be the present is marked as old.
 
-import { get } from "./api.js";
+import { Poll, get } from "./api.js";
 import { drawWaits } from "./chart.js";
-import { duration, h, number, short, show, spread, words } from "./dom.js";
-import { drawAddress, drawBrake, drawHeld, drawReserves, enableLookup } from "./funds.js";
-import { drawReplicas } from "./replicas.js";
+import { date, duration, figure, h, number, pill, short, show, spread } from "./dom.js";
+import { drawSponsors, drawStuck } from "./fees.js";
+import { drawAddress, drawBrake, drawHeld, drawReserves } from "./funds.js";
+import { enableLookup } from "./lookup.js";
+import { lastKnown } from "./memory.js";
+import { drawReplicas, drawSigners, drawSwitchOff } from "./nodes.js";
 import { drawEpochs, drawRotation } from "./rotation.js";
-import { drawSigners } from "./signers.js";
+import { drawVerdict } from "./verdict.js";
 
-const POLL_MS = 500;
-const STALE_AFTER_MS = 3000;
-const READS = {
-  status: "status",
-  alarms: "alarms",
-  epochs: "epochs?allow_old=true",
-  ceremonies: "ceremonies",
-  motions: "motions",
-  members: "members",
-  replicas: "replicas",
-  reserves: "reserves",
-  waits: "waits",
-  held: "deposits?status=held&limit=20&allow_old=true",
-};
-
-let latest = null;
-/** When the log's position last moved, by this browser's clock. */
-let movedAt = Date.now();
-let failure = null;
-
-async function poll() {
-  try {
-    const answers = Object.entries(READS).map(async ([name, path]) => [name, await get(path)]);
-    const data = Object.fromEntries(await Promise.all(answers));
-    if (data.status.position !== latest?.status.position) movedAt = Date.now();
-    [latest, failure] = [data, null];
-  } catch (error) {
-    failure = error;
-  }
-  setTimeout(poll, POLL_MS);
-  if (!failure) draw(latest);
-  drawFreshness();
+async function ask() {
+  const overview = await get("overview");
+  return { ...overview, known: lastKnown(overview) };
 }
 
-function draw(data) {
-  const { federation_id, network, volume, rules, params } = data.status;
+function draw({ answer, isSilent }) {
+  if (!answer && !isSilent) return;
+  const live = !isSilent && answer.caught_up;
+  const known = answer?.known;
+  document.body.className = [!live && "stale", isSilent && "silent", !known && "blank"].filter(Boolean).join(" ");
+  show("freshness", live ? pill("good", `Live · position ${number(answer.position)}`) : pill("bad", "Not live"));
+  show("stale", !live && oldness(known));
+  drawVerdict(isSilent ? null : answer);
+  if (!answer) return;
+  drawReplicas(answer);
+  drawSponsors(answer);
+  if (!known) return;
+  const panels = [drawAbout, drawFigures, drawRotation, drawSigners, drawSwitchOff, drawStuck, drawWaits];
+  panels.push(drawReserves, drawEpochs, drawAddress, drawHeld, drawBrake);
+  for (const panel of panels) panel({ ...answer, ...known, live });
+}
+
+function oldness(known) {
+  if (!known) return [h("b", "No state is known. "), "Neither this gateway nor this browser has one to show."];
+  const { position, time } = known.status;
+  const age = duration(Math.max(Date.now() - time, 1000));
+  return [h("b", "Old data. "), `The last known state is from ${date(time)}, ${age} ago (position ${number(position)}).`];
+}
+
+function drawAbout({ status: { federation_id, network, volume, rules, params } }) {
   show("federation", `${short(federation_id)} · ${network} · volume ${volume} · rules ${rules}`);
   show("params", Object.entries(params).map(([name, value]) => spread(h("span.mono", name), h("b", number(value)))));
-  drawAlarms(data);
-  drawFigures(data);
-  drawRotation(data);
-  drawWaits(data);
-  drawReserves(data);
-  drawEpochs(data);
-  drawSigners(data);
-  drawReplicas(data);
-  drawBrake(data);
-  drawHeld(data);
-}
-
-function whyStale() {
-  if (failure?.code === "catching_up") return "This gateway is catching up with the log.";
-  const silent = Date.now() - movedAt > STALE_AFTER_MS;
-  if (!failure && latest?.status.unconfirmed_ms && !latest.status.log_stalled_ms) return "Too few signers confirm the log, so nothing is accepted.";
-  if (latest && !failure && Object.values(latest).some((it) => it.caught_up === false)) return "This gateway lags, or hears nothing from the log.";
-  return silent && (failure ? "This gateway does not answer." : "No news has come from the log.");
-}
-
-function drawFreshness() {
-  const why = whyStale();
-  const live = latest && !why;
-  const [freshness, banner] = ["freshness", "stale"].map((id) => document.getElementById(id));
-  document.body.classList.toggle("stale", !live);
-  freshness.className = `pill ${live ? "good" : "bad"}`;
-  freshness.textContent = live ? `Live · position ${number(latest.status.position)}` : "Stale";
-  banner.hidden = !why;
-  const age = latest ? ` What you see is at least ${duration(Date.now() - movedAt)} old.` : "";
-  if (why) banner.textContent = why + age;
-  if (latest) drawAddress(latest, live);
-}
-
-function drawAlarms({ alarms }) {
-  const alarm = ({ code, severity, message }) =>
-    h(`p.alarm.${severity === "critical" ? "bad" : "warn"}`, h("b", words(code)), message);
-  show("alarms", alarms.items.map(alarm));
 }
 
 function drawFigures({ status, members, waits, reserves }) {
-  const figure = (label, value, detail) => h("div.figure", h("span", label), h("b", value), h("small", detail));
   const key = members.keys.at(-1);
   const minute = waits.items.filter((second) => status.time - second.time <= 60e3);
   const paid = minute.reduce((sum, second) => sum + second.count, 0);
   const longest = Math.max(waits.oldest_waiting_ms, ...minute.map((second) => second.max_ms));
   show(
     "figures",
-    figure("Active key", key ? `Epoch ${key.epoch}` : "Founding", key && `${key.threshold} of ${key.members} sign`),
+    figure("Active key", key ? `Epoch ${key.epoch}` : "None yet", key && `needs any ${key.threshold} of its ${key.members} signers`),
     figure("Withdrawals accepted", number(status.next_sequence), `${number(reserves.unsettled.count)} not yet settled`),
     figure("Longest wait", longest ? duration(longest) : "–", `${number(paid)} paid in the last minute`),
-    figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${status.fee_rate_kvb / 1000} sat/vB`),
+    figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${feeRate(status)}`),
   );
 }
 
+/** The API's rate stops at `max_fee_rate`. */
+function feeRate({ fee_rate_kvb, params }) {
+  return `${fee_rate_kvb / 1000} sat/vB${fee_rate_kvb / 1000 >= params.max_fee_rate ? " or more" : ""}`;
+}
+
 enableLookup();
-setInterval(drawFreshness, 1000);
-poll();
+new Poll(ask, draw);

@@ -1,8 +1,8 @@
 // The rotation under way, member by member and coin by coin, and the epochs on a timeline.
 
-import { bar, count, duration, h, legend, number, percent, pill, show, some, spread, words } from "./dom.js";
+import { ago, bar, count, duration, h, legend, number, percent, pill, show, some, spread, words } from "./dom.js";
 
-const PHASES = ["proposed", "dealing", "verdicts", "escrow", "proving", "grace", "sweeping", "retired"];
+const PHASES = ["dealing", "verdicts", "escrow", "proving", "grace", "sweeping", "retired"];
 const EXCLUSIONS = {
   silent: "did not deal",
   invalid_dealing: "invalid dealing",
@@ -11,30 +11,38 @@ const EXCLUSIONS = {
   invalid_escrow: "invalid escrow",
 };
 const EPOCH_TONES = { active: "good", grace: "warn", sweeping: "busy", retired: "idle" };
+const BEQUESTS = {
+  awaiting_bequest: (holders) => `Its key is not yet inherited, so the signers of epoch ${holders} must keep running.`,
+  inherited: (holders) => `Its key is inherited by epoch ${holders}, which can move late deposits.`,
+  forfeited: () => "Its key is forfeited, so deposits to its addresses are lost.",
+};
 const EPOCHS_SHOWN = 8;
 
-export function drawRotation({ status, ceremonies, motions }) {
+export function drawRotation({ status, ceremony, motions }) {
   const { rotation, sweeps } = status;
-  const ceremony = ceremonies.items.at(-1);
-  const progress = [...motions.items.map(motionProgress), ...sweeps.map((sweep) => handover(sweep, status))];
+  const isCarried = rotation !== null && rotation.phase !== "proposed";
+  const progress = [...sweeps.map((sweep) => handover(sweep, status)), ...motions.map(motionProgress)];
   show(
     "rotation",
-    h("p.headline", headline(rotation, ceremony)),
-    rotation && h("ol.steps", PHASES.map((phase) => step(phase, rotation.phase))),
-    h("div.columns", ceremonyPanel(ceremony), progress.length > 0 && h("div.stack", progress)),
+    h("p.headline", headline(status, ceremony)),
+    isCarried && h("ol.steps", PHASES.map((phase) => step(phase, rotation.phase))),
+    h("div.columns", (isCarried || ceremony.phase === "aborted") && ceremonyPanel(ceremony), progress.length > 0 && h("div.stack", progress)),
   );
 }
 
-function headline(rotation, ceremony) {
+function headline({ rotation, sweeps }, ceremony) {
   if (!rotation && ceremony.phase === "aborted") {
     return [h("b", "The last ceremony aborted"), ` (${words(ceremony.abort_reason)}). The old committee carries on.`];
   }
-  if (!rotation) return [h("b", "None is under way."), " Every older epoch has retired."];
-  const { epoch, threshold, members, awaited, deadline_in_ms } = rotation;
+  if (!rotation) return h("b", "No handover is under way.");
+  const { epoch, phase, threshold, members, awaited, deadline_in_ms } = rotation;
+  if (phase === "proposed") return [h("b", "A rotation is proposed."), " Nothing changes unless enough custodians approve it."];
   const deadline = deadline_in_ms === null ? "" : `, for at most ${duration(deadline_in_ms)} more`;
   return [
-    h("b", `${epoch ? "Handing over to" : "Founding"} epoch ${epoch}, ${threshold} of ${members.length}.`),
+    h("b", `${epoch ? "Handing over to" : "Founding"} epoch ${epoch},`),
+    ` which needs any ${threshold} of its ${members.length} signers.`,
     awaited.length > 0 && ` Waiting for ${some(awaited)}${deadline}.`,
+    sweeps.some((sweep) => sweep.waits_until !== null) && " The sweep waits for cheaper fees.",
   ];
 }
 
@@ -78,12 +86,12 @@ function memberTile(ceremony, name) {
   return h(`div.tile.${faults.length ? "bad" : tone}`, h("b", name), h("small", doing), notes);
 }
 
-function motionProgress({ summary, approvals, threshold, awaited }) {
+function motionProgress({ id, summary, proposer, approvals, threshold, awaited }) {
   return h(
     "div",
-    spread(h("h3", summary), h("small", `${approvals.length} of ${threshold} approvals`)),
+    spread(h("h3", `Proposal: ${summary}`), h("small", `${approvals.length} of ${threshold} approvals`)),
     bar(threshold, [approvals.length, "busy"]),
-    h("small", `Not yet approved by ${some(awaited)}`),
+    h("small", `Proposed by ${proposer}. Not yet approved by ${some(awaited)}. Its id is `, h("code", id)),
   );
 }
 
@@ -105,31 +113,34 @@ function handover({ epoch, last_grace_height, grace_blocks_left, swept, in_fligh
       legend("good", `${number(swept.count)} settled`),
       legend("busy", `${number(in_flight.count)} in flight`),
       legend("idle", `${number(remaining.count)} to go`),
-      waits_until !== null && h("p.note", `The rest waits for cheaper fees, until block ${number(waits_until)} at the latest.`),
+      waits_until !== null && h("p.note", `Small coins wait for cheaper fees, until block ${number(waits_until)} at the latest.`),
       seasoned_at !== null && h("p.note", `Young coins must wait until block ${number(seasoned_at)} has settled.`),
     ),
   ];
 }
 
-export function drawEpochs({ status, epochs }) {
-  const shown = epochs.items.slice(-EPOCHS_SHOWN);
+export function drawEpochs({ status, epochs, live }) {
+  const shown = epochs.slice(-EPOCHS_SHOWN);
+  const unsettled = epochs.slice(0, -EPOCHS_SHOWN).filter(({ key_state }) => key_state in BEQUESTS && key_state !== "inherited");
   const [start, now] = [shown[0]?.activated_time ?? status.time, status.time];
   const share = (from, to) => percent((to - from) / Math.max(now - start, 1));
   const span = (tone, from, to) => h(`i.${tone}`, { style: { left: share(start, from), width: share(from, to) } });
-  const row = ({ epoch, state, key_state, threshold, members, activated_time, retired_time }, index) => {
+  const row = ({ epoch, state, key_state, holders, threshold, members, activated_time, retired_time }, index) => {
     const replaced = shown[index + 1]?.activated_time;
     return h(
       "div.epoch",
-      h("span", h("b", `Epoch ${epoch}`), h("small", retired_time ? key_state.replace("_", " ") : `${threshold} of ${members.length}`)),
+      h("span", h("b", `Epoch ${epoch}`), h("small", `${threshold}-of-${members.length}`)),
       h("div.track", span("good", activated_time, replaced ?? now), replaced && span("busy", replaced, retired_time ?? now)),
       pill(EPOCH_TONES[state], state),
+      key_state in BEQUESTS && h("small.bequest", BEQUESTS[key_state](holders)),
     );
   };
   show(
     "epochs",
     shown.map(row),
-    h("div.epoch", h("span"), spread(h("small", `${duration(now - start)} ago`), h("small", "now"))),
+    h("div.epoch", h("span"), spread(h("small", ago(now - start, live)), h("small", ago(0, live)))),
     legend("good", "active"),
     legend("busy", "handing over"),
+    unsettled.map(({ epoch, key_state, holders }) => h("p.note", h("b", `Epoch ${epoch}. `), BEQUESTS[key_state](holders))),
   );
 }

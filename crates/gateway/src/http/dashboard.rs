@@ -22,11 +22,15 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("api.js", "text/javascript"),
     asset!("chart.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
+    asset!("fees.js", "text/javascript"),
     asset!("funds.js", "text/javascript"),
+    asset!("lookup.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
-    asset!("replicas.js", "text/javascript"),
+    asset!("memory.js", "text/javascript"),
+    asset!("nodes.js", "text/javascript"),
+    asset!("results.js", "text/javascript"),
     asset!("rotation.js", "text/javascript"),
-    asset!("signers.js", "text/javascript"),
+    asset!("verdict.js", "text/javascript"),
 ];
 /// The page shows a deposit address, so nothing from elsewhere may run in it or frame it.
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";

@@ -1,0 +1,75 @@
+// What a look-up can find, each as a row of facts.
+
+import { btc, coins, date, empty, h, link, number, pill, short, spread, words } from "./dom.js";
+
+const TONES = { accepted: "warn", broadcast: "busy", settled: "good", credited: "good", held: "warn", refused: "bad" };
+
+/** The API's `status` never goes back, so it holds only while nothing else is said of the transaction. */
+function standing({ status, orphaned, evicted }, ifLost) {
+  if (orphaned === "unknown") return ["bad", "in doubt", "The ledger has reorganised deeply. Until the custodians resume, nobody can tell whether its block stands."];
+  if (orphaned) return ["bad", "orphaned", `A deep reorganisation has taken its block away. ${ifLost}`];
+  if (evicted) return ["bad", "evicted", "The ledger has dropped its payout, which is sent again."];
+  return [TONES[status], status];
+}
+
+function row(title, [tone, label, note], facts) {
+  const known = facts.filter(([, value]) => value || value === 0);
+  return h(
+    "div.row",
+    spread(h("b.capital", title), label && pill(tone, label)),
+    note && h("small.fault.bad", note),
+    h("dl", known.map(([name, value]) => [h("dt", name), h("dd.mono", value)])),
+  );
+}
+
+const decision = (it) => [
+  ["Id", link(it.id)],
+  ["From", link(it.account)],
+  ["Decided", date(it.decided_time)],
+  ["Reason", it.reason && words(it.reason)],
+  ["Sequence", it.sequence],
+  ["Fee", coins(it.fee)],
+];
+
+export const RESULTS = {
+  account: (it) =>
+    row(`Account with ${coins(it.balance)}`, [], [
+      ["Key", it.account],
+      ["Available", coins(it.available)],
+    ]),
+  deposit: (it) =>
+    row(`Deposit of ${coins(it.amount)}`, standing(it, it.status === "credited" ? "Its credit stands." : "It is still held."), [
+      ["Output", link(`${it.txid}:${it.vout}`)],
+      ["Account", it.account && link(it.account)],
+      ["Held as", it.reason && words(it.reason) + (it.lost ? ", and lost: its key is forfeited" : "")],
+      ["Address", `number ${it.number} of epoch ${it.epoch}`],
+      ["Block", number(it.height)],
+      ["Fee", coins(it.fee)],
+    ]),
+  withdrawal: (it) =>
+    row(`Withdrawal of ${coins(it.amount)}`, standing(it, "It is unpaid until the same payout settles again."), [
+      ...decision(it),
+      ["To", it.address && link(it.address)],
+      ["Output", !it.parts && it.txid && link(`${it.txid}:${it.vout}`)],
+      ...(it.parts ?? []).map((part, index) => [`Part ${index + 1}`, [link(`${part.txid}:${part.vout}`), ` · ${coins(part.amount)} · ${standing(part)[1]}`]]),
+      ["Block", it.height && number(it.height)],
+    ]),
+  transfer: (it) =>
+    row(`Transfer of ${coins(it.amount)}`, [it.reason ? "bad" : "good", it.status], [...decision(it), ["To", link(it.to)]]),
+  event: (it) =>
+    row(`On the log: ${words(it.type)}`, [], [["When", `${date(it.time)}, position ${number(it.position)}`]]),
+};
+
+export function statementTable({ items, opening_balance, closing_balance }) {
+  if (!items.length) return empty(`There are no lines here. The balance stayed at ${coins(closing_balance)}.`);
+  const columns = ["Time", "What", "Amount", "Fee", "Balance"];
+  const cells = (...values) => h("tr", values.map((value, index) => h("td", { "data-label": columns[index] }, value)));
+  const line = ({ time, kind, reference, amount, fee, balance }) =>
+    cells(date(time), h("span", `${words(kind)} `, reference && link(reference, short(reference))), (amount > 0 ? "+" : "") + btc(amount), btc(fee), btc(balance));
+  return h(
+    "table",
+    h("caption", `Oldest first, in BTC: from ${btc(opening_balance)} to ${btc(closing_balance)}`),
+    h("thead", h("tr", columns.map((name) => h("th", { scope: "col" }, name)))),
+    h("tbody", items.map(line)),
+  );
+}
