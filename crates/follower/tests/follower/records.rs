@@ -37,8 +37,7 @@ async fn a_signer_that_starts_from_a_snapshot_fetches_the_last_two_volumes_and_k
     site.make_key(&site.founder).await;
     site.start_member("founder", &site.founder).await;
     let first = site.amend(|_| ()).await;
-    let signed = site.next_checkpoint().await;
-    eventually(|| site.snapshots("b1").contains(&signed)).await;
+    let signed = site.next_checkpoint_at_the_replica().await;
     let mut follower = site.recover(signer(&site), &[&site.replica_url()]).await.unwrap();
     assert!(follower.state().position() > first.position());
     tokio::spawn(async move { while follower.next().await.is_ok() {} });

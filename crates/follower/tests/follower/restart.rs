@@ -11,8 +11,11 @@ use crate::site::{Site, eventually, patiently, until};
 async fn take_snapshots(site: &Site, count: usize) -> Vec<Checkpoint> {
     let mut follower = site.follow(site.node("n")).await;
     for _ in 0..count {
-        let (_, due) =
-            tokio::join!(site.fill(), until(&mut follower, |update| update.state.is_snapshot_due()));
+        // One that was due before the newest may have been skipped.
+        let newest = site.snapshots("n").pop().map(|it| it.position);
+        let is_next =
+            |it: &follower::Update| it.state.is_snapshot_due() && Some(it.state.position()) > newest;
+        let (_, due) = tokio::join!(site.fill(), until(&mut follower, is_next));
         let due = due.unwrap().state.position();
         eventually(|| site.snapshots("n").last().is_some_and(|newest| newest.position >= due)).await;
     }
@@ -82,11 +85,11 @@ async fn a_signer_starts_only_from_a_snapshot_that_it_has_signed() {
     let mut follower = site.follow(as_signer("n")).await;
     let (_, due) = tokio::join!(site.fill(), until(&mut follower, |update| update.state.is_snapshot_due()));
     let due = due.unwrap().state.position();
-    eventually(|| site.snapshots("n").iter().any(|own| own.position == due)).await;
+    eventually(|| site.snapshots("n").iter().any(|own| own.position >= due)).await;
     let own = site.snapshots("n")[0];
     let file = fs::read(site.snapshot_path("n", own)).unwrap();
 
-    let later = until(&mut follower, |update| update.state.position() > due).await.unwrap();
+    let later = until(&mut follower, |update| update.state.position() > own.position).await.unwrap();
     let (planted, bytes) = Snapshot { state: later.state, hash: later.hash }.encode();
     for (node, signature) in [("bare", &[][..]), ("borrowed", &file[file.len() - 64..])] {
         fs::create_dir_all(site.path(node).join("snapshots")).unwrap();

@@ -333,9 +333,18 @@ impl Site {
 
     /// Waits until a checkpoint after the present is signed.
     pub async fn next_checkpoint(&self) -> Checkpoint {
+        self.next_checkpoint_that(|_| true).await
+    }
+
+    /// The same for one that the replica has. Of two snapshots in a row, one node may skip the first and another sign it.
+    pub async fn next_checkpoint_at_the_replica(&self) -> Checkpoint {
+        self.next_checkpoint_that(|signed| self.snapshots("b1").contains(signed)).await
+    }
+
+    async fn next_checkpoint_that(&self, test: impl Fn(&Checkpoint) -> bool) -> Checkpoint {
         let now = patiently(self.federation.unconfirmed_state()).await.unwrap().position();
         self.fill().await;
         let signed = |state: &State| state.signed_checkpoint().filter(|signed| signed.position > now);
-        signed(&*self.state_when(|state| signed(state).is_some()).await).unwrap()
+        signed(&*self.state_when(|state| signed(state).as_ref().is_some_and(&test)).await).unwrap()
     }
 }

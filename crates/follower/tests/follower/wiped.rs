@@ -51,8 +51,7 @@ async fn trust_in_the_founders_leads_through_a_handover_and_past_lying_sources()
     site.make_key(&site.founder).await;
     site.start_member("heir", &heir).await;
     site.hand_over(&heir).await;
-    let signed = site.next_checkpoint().await;
-    eventually(|| site.snapshots("b1").contains(&signed)).await;
+    let signed = site.next_checkpoint_at_the_replica().await;
 
     let liar = source(vec![], invent(&site, signed.position).await.1).await;
     let flood = source(vec![], vec![0; 1 << 24]).await;
@@ -90,8 +89,7 @@ async fn a_bookmark_takes_the_place_of_genesis() {
     site.start_replica();
     let key = site.make_key(&site.founder).await.active().unwrap().group_key;
     site.start_member("founder", &site.founder).await;
-    let signed = site.next_checkpoint().await;
-    eventually(|| site.snapshots("b1").contains(&signed)).await;
+    let signed = site.next_checkpoint_at_the_replica().await;
 
     let url = site.replica_url();
     assert_eq!(site.start_by_bookmark(&url, Key([9; 32])).await, Position(0));
@@ -107,8 +105,7 @@ async fn a_bookmark_takes_the_place_of_genesis() {
     let heir = Member::new("heir");
     site.start_member("heir", &heir).await;
     site.hand_over(&heir).await;
-    let later = site.next_checkpoint().await;
-    eventually(|| site.snapshots("b1").contains(&later)).await;
+    let later = site.next_checkpoint_at_the_replica().await;
     assert!(site.recover(unconfirmed(), &[&url]).await.unwrap().state().position() >= later.position);
 
     std::fs::write(site.path(&format!("bookmarks/{bookmark}")), "damaged").unwrap();
