@@ -11,7 +11,7 @@ use follower::{Doubt, Error, Follower, Options, anchor::Anchor, cut};
 use crate::{
     dissent::report,
     member::Member,
-    site::{Site, eventually, patiently, unconfirmed, until},
+    site::{Site, eventually, follow_until, patiently, unconfirmed, until},
     volumes::stop,
 };
 
@@ -56,7 +56,7 @@ async fn a_signer_that_is_frozen_as_it_runs_acts_on_no_later_block_even_after_a_
         let (term, anchor) = cut::freeze(&site.federation, &site.path(&name)).unwrap();
         for _run in 0..2 {
             let progress = follower.progress();
-            eventually(|| progress.doubt() == Some(Doubt::Stopped(term + 1))).await;
+            follow_until(&mut follower, || progress.doubt() == Some(Doubt::Stopped(term + 1))).await;
             acted = acted.max(progress.newest().position());
             drop(follower);
             follower = site.follow(options()).await;

@@ -9,7 +9,7 @@ use follower::{Error, Federation, Options, audit};
 
 use crate::{
     member::Member,
-    site::{Site, eventually, until},
+    site::{Site, follow_until, until},
 };
 
 pub fn report(state: &State) -> Report {
@@ -43,7 +43,7 @@ async fn an_outvoted_node_stops_and_an_outvoted_audit_fails() {
     let founded = site.make_key(&site.founder).await;
     let mut follower = site.follow(site.node("n")).await;
     site.fill().await;
-    eventually(|| !site.snapshots("n").is_empty()).await;
+    follow_until(&mut follower, || !site.snapshots("n").is_empty()).await;
     let stale = site.snapshots("n")[0];
     site.say(&site.founder.identity, Statement::Report(report(&founded))).await;
     assert!(audit::live(&site.federation, None).await.unwrap().ok);

@@ -5,7 +5,7 @@ use std::{fs, net::TcpStream};
 use federation::{Checkpoint, Digest, Position, Statement};
 use follower::{Error, Follower, Options, snapshots::Snapshot};
 
-use crate::site::{Site, eventually, patiently, until};
+use crate::site::{Site, eventually, follow_until, patiently, until};
 
 /// Runs node `n` until it has taken this many snapshots, and gives those that it has kept.
 async fn take_snapshots(site: &Site, count: usize) -> Vec<Checkpoint> {
@@ -131,7 +131,7 @@ async fn a_node_that_disagrees_with_the_committee_stops() {
     site.make_key(&site.founder).await;
     let mut follower = site.follow(site.node("n")).await;
     site.fill().await;
-    eventually(|| !site.snapshots("n").is_empty()).await;
+    follow_until(&mut follower, || !site.snapshots("n").is_empty()).await;
     let other = Checkpoint { digest: Digest([7; 32]), ..*site.snapshots("n").last().unwrap() };
     site.state_at(other.position + 1).await;
     site.say(&site.founder.identity, Statement::Checkpoint(other)).await;

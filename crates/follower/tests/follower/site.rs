@@ -54,6 +54,14 @@ pub async fn until(follower: &mut Follower, mut test: impl FnMut(&Update) -> boo
     .await
 }
 
+/// Waits for a condition, and takes the follower's updates meanwhile. It would otherwise stop once its queue is full.
+pub async fn follow_until(follower: &mut Follower, holds: impl Fn() -> bool) {
+    tokio::select! {
+        () = eventually(holds) => {}
+        Err(error) = until(follower, |_| false) => panic!("{error}"),
+    }
+}
+
 /// The test plays the members, so unless it starts them as signers nothing is confirmed.
 pub fn unconfirmed() -> Options {
     Options { unconfirmed: true, ..Options::default() }

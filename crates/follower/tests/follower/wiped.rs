@@ -10,7 +10,7 @@ use follower::{Options, snapshots::Snapshot};
 
 use crate::{
     member::Member,
-    site::{Site, eventually, patiently, unconfirmed, until},
+    site::{Site, patiently, unconfirmed, until},
 };
 
 /// A source that offers these files and one that it lacks, and answers any other name with `otherwise`.
