@@ -85,9 +85,7 @@ async fn wiped_and_damaged_nodes_return_from_snapshots_after_the_founders_have_l
 
 async fn audits_agree_with_the_gateway(devnet: &Devnet) -> Result<()> {
     let custody = |line: &str| devnet.custody(&line.split(' ').collect::<Vec<_>>());
-    let epochs = serde_json::to_value(devnet.gateway(0).epochs().await?.items)?;
-    let live = json(&mut custody("audit --genesis genesis.toml"));
-    assert_eq!((&live["ok"], &live["epochs"]), (&true.into(), &epochs), "{live:#}");
+    let live = crate::audit(devnet).await?;
     assert!(
         live["counts"]["checkpoints"].as_u64() >= Some(3) && live["counts"]["withdrawals"].as_u64() > Some(0)
     );

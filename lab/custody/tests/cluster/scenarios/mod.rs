@@ -222,9 +222,7 @@ impl Scenario {
         let history = self.recorder.finish().await?;
         assert_eq!(harness::check(&history), []);
         assert!(history.due.0 > 0, "nothing was withdrawn");
-        let audit = json(&mut self.devnet.custody(&["audit", "--genesis", "genesis.toml"]));
-        let epochs = serde_json::to_value(self.api.epochs().await?.items)?;
-        assert_eq!((&audit["ok"], &audit["epochs"]), (&true.into(), &epochs), "{audit:#}");
+        crate::audit(&self.devnet).await?;
         assert!(self.api.reserves().await?.balanced);
         Ok(history)
     }
