@@ -126,7 +126,6 @@ impl Worker {
     }
 
     fn tell(&mut self, report: &Report, state: &State) {
-        gauges::report(report);
         for (parent, child, fee) in &report.children {
             info!(%parent, %child, fee = fee.to_sat(), "raised a transaction's fee");
         }
@@ -152,6 +151,8 @@ impl Worker {
         if balance < low && self.low.is_due(WARNING_INTERVAL) {
             warn!(balance = balance.to_sat(), low = low.to_sat(), "the wallet is low: pay its address");
         }
+        // Last, so that whoever sees the gauge finds the reason in the log.
+        gauges::report(report);
     }
 
     /// A failure costs only time at the next start, so the sponsor carries on.
