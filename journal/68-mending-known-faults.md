@@ -35,3 +35,11 @@ So the file is saved first, and the replay gets 10 s. Our first version stopped 
 
 To keep only an opening's page needs no new rule, but gains nothing below 100 requests a second, where a sheet is one page. To give old openings' proofs up would leave depositors with a gateway's word on whose address they pay.
 An outline allows pages to start anywhere, so a page of one mark changes neither an encoding nor a verifier.
+
+## Runs
+
+All were of development builds, on a very busy host, and none failed.
+
+- The new tests that use real time, and the cut before the relief, passed ten times each.
+- The state machine's 460 tests, 154 seeds of the simulator, chaos `cut` 1, and `lab/outside` with its profile `amended` passed once.
+- With the fixes switched off, nine new tests of the state machine and the follower failed, as they should. The gateway's test, the two on real processes, and `records_of_another_branch_…` were not tried so.
