@@ -17,7 +17,7 @@ use operator::{books, ownership, proven, trust::Trust};
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile};
 use crate::print::{Format, to_stdout};
-use crate::runtime::block_on;
+use crate::runtime::block_on_gateways;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -185,7 +185,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
         }
         Ok(to.assume_checked())
     };
-    block_on(async {
+    block_on_gateways(&gateway, async {
         match command {
             Command::New(file) => print_public(&AnyKeys::Account(file.create(passphrase.path())?), format),
             Command::Deposit { account, number, max_age, .. } => {

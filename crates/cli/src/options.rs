@@ -3,28 +3,38 @@
 use std::path::{Path, PathBuf};
 
 use federation::Key;
+use gateway::client::{Authorities, check_url};
 use keys::KeyFile;
 use operator::custodian::{Custodian, read_key};
 use operator::{card, motion::ReplicaChanges};
 
 #[derive(clap::Args)]
 pub(crate) struct Gateways {
-    /// A gateway's URL. Give several, and one that is honest and works is enough for a withdrawal.
+    /// A gateway, as http://host:port or https://name:password@host. Give several, with commas between them, and one
+    /// that is honest and works is enough for a withdrawal.
     #[arg(
         long = "gateway",
         value_name = "URL",
         global = true,
         env = "CUSTODY_GATEWAY",
-        value_delimiter = ','
+        hide_env_values = true
     )]
-    #[arg(default_value = "http://127.0.0.1:7001", value_parser = http_url)]
-    urls: Vec<String>,
+    #[arg(default_value = "http://127.0.0.1:7001", value_parser = gateway_urls)]
+    urls: Vec<Box<[String]>>,
+    /// The PEM certificates of the authorities to trust for https://, in place of this machine's.
+    #[arg(long, value_name = "FILE", global = true, env = "CUSTODY_CA")]
+    #[arg(value_parser = |file: &str| Authorities::read(file))]
+    ca: Option<Authorities>,
 }
 
 impl Gateways {
     pub(crate) fn client(&self) -> gateway::Client {
-        gateway::Client::new(&self.urls)
+        gateway::Client::trusting(self.ca.clone(), self.urls.iter().flatten())
     }
+}
+
+fn gateway_urls(text: &str) -> Result<Box<[String]>, &'static str> {
+    text.split(',').map(check_url).collect()
 }
 
 pub(crate) fn http_url(text: &str) -> Result<String, &'static str> {

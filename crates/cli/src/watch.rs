@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::options::Gateways;
 use crate::print::{Format, aligned};
-use crate::runtime::block_on;
+use crate::runtime::block_on_gateways;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A gateway may restart meanwhile, but one that stays away is an error.
@@ -46,20 +46,21 @@ enum Until {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let progress = block_on(watch(&args))?;
+    let gateway = args.gateways.client();
+    let progress = block_on_gateways(&gateway, watch(&gateway, &args))?;
     args.format.print(&progress)?;
     ensure!(progress.stage != Stage::Aborted, "the ceremony was aborted");
     Ok(())
 }
 
-async fn watch(args: &Args) -> Result<Progress> {
+async fn watch(gateway: &gateway::Client, args: &Args) -> Result<Progress> {
     let goal = match args.until {
         Until::Active => Stage::Sweeping,
         Until::Retired => Stage::Done,
     };
-    let (gateway, mut screen, mut heard) = (args.gateways.client(), Screen::default(), Instant::now());
+    let (mut screen, mut heard) = (Screen::default(), Instant::now());
     loop {
-        match Progress::fetch(&gateway, args.epoch.map(Epoch)).await {
+        match Progress::fetch(gateway, args.epoch.map(Epoch)).await {
             Ok(mut progress) => {
                 let is_ours = args.epoch.is_none_or(|epoch| progress.epoch >= Epoch(epoch));
                 if is_ours && (progress.stage >= goal || progress.stage == Stage::Aborted) {

@@ -18,6 +18,8 @@ enum Reply {
     Fail(fn() -> Fault),
     Silence,
     EndlessBody,
+    /// A refusal's body, under a status that no gateway gives.
+    Proxy(StatusCode),
 }
 
 const OVERLOADED: Reply = Reply::Fail(|| Fault::Deferred(Deferral::Overloaded));
@@ -46,6 +48,10 @@ async fn gateway(replies: &[Reply]) -> (String, Arc<AtomicUsize>) {
                 Json(Accepted { status, sequence, account, id, fee: Amount::ZERO, position }).into_response()
             }
             Reply::Fail(fault) => fault().at(position).into_response(),
+            Reply::Proxy(status) => {
+                (status, [("location", "/v1/elsewhere")], Fault::Refused(Refusal::Dust).at(position))
+                    .into_response()
+            }
             Reply::Silence => pending().await,
             Reply::EndlessBody => {
                 Body::from_stream(stream::repeat(Ok::<_, String>(" ".repeat(1_000)))).into_response()
@@ -84,6 +90,31 @@ async fn a_refusal_counts_only_if_every_gateway_refuses_and_then_the_weakest_doe
     assert_eq!(error(&[DUST, UNKNOWN]).await.problem().unwrap().status, 400);
     assert!(error(&[DUST, OVERLOADED]).await.is_undecided());
     assert!(matches!(error(&[Reply::EndlessBody]).await, Error::Malformed(_)));
+}
+
+#[tokio::test]
+async fn a_proxys_answer_decides_nothing_is_not_followed_and_shows_no_password() {
+    for (status, is_barred) in [(307, true), (401, true), (403, true), (429, false), (502, false)] {
+        let (url, calls) = gateway(&[Reply::Proxy(StatusCode::from_u16(status).unwrap())]).await;
+        let client = Client::new([url.replace("//", "//alice:sesame@")]).each().next().unwrap();
+        let error = client.withdraw(&request(), Duration::ZERO).await.unwrap_err();
+        assert!(error.to_string().starts_with(&format!("{url} answers {status}")), "{error}");
+        assert_eq!((error.is_undecided(), error.is_barred(), calls.load(Relaxed)), (true, is_barred, 1));
+        assert!(!format!("{client:?} {error:?} {}", client.url(0)).contains("sesame"));
+    }
+}
+
+#[test]
+fn a_url_is_refused_if_its_password_could_reach_a_stranger() {
+    for url in
+        ["http://a:1", "HTTPS://a:b@c/d", "https://a:b%2F@c@d", "http://a:b@127.0.0.1", "http://a:b@[::1]"]
+    {
+        check_url(url).unwrap();
+    }
+    for url in ["", "a:1", "ftp://a", "http://a:b@c", "https://a:1/b@c", "https://a:1?b@c", "https://a:1#b@c"]
+    {
+        assert!(check_url(url).is_err(), "{url}");
+    }
 }
 
 #[tokio::test]
