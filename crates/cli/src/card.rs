@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use federation::Key;
 use operator::card::{self, Draft, Summary};
-use operator::files;
 
 use crate::options::PassphraseFile;
 use crate::print::Format;
@@ -84,14 +83,14 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
             format.print(&draft.summary())
         }
         Command::Sign { draft, key, out } => {
-            let card = files::read::<Draft>(&draft, "a draft of a card")?.sign(&key.open(&passphrase)?)?;
-            files::write(&out, "A member's card. It is public.", &card)?;
+            let card = Draft::read(&draft)?.sign(&key.open(&passphrase)?)?;
+            card::write(&out, &card)?;
             format.print(&Summary::of(&card))
         }
         Command::Show { card } => format.print(&Summary::of(&card::read(&card)?)),
         Command::Replica { name, peer, client, key, out } => {
             let card = card::replica(&name, &peer, &client, &passphrase.unlock(&key)?)?;
-            files::write(&out, "A bulletin replica's card. It is public.", &card)?;
+            card::write_replica(&out, &card)?;
             format.print_as(&card, card::replica_line(&card))
         }
     }

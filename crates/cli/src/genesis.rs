@@ -1,6 +1,6 @@
 //! `custody genesis`: assembles and checks the file that founds a federation.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use bitcoin::Network;
@@ -114,12 +114,7 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
         }
         .assemble(&out)?,
         Command::Check { file, id, card } => {
-            let (genesis, name) = (files::read_genesis(&file)?, file.display());
-            ensure!(
-                id.is_none_or(|id| id == genesis.id),
-                "{name} is another genesis file: its id is {}",
-                genesis.id
-            );
+            let (genesis, name) = (read(&file, id)?, file.display());
             if let Some(card) = card.as_deref().map(card::read).transpose()? {
                 ensure!(
                     genesis.charter.committee.members.contains(&card),
@@ -131,4 +126,11 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
         }
     };
     format.print(&Overview::of(&genesis))
+}
+
+/// Fails unless the file has this id.
+pub(crate) fn read(file: &Path, id: Option<Digest>) -> anyhow::Result<federation::Genesis> {
+    let (genesis, name) = (files::read_genesis(file)?, file.display());
+    ensure!(id.is_none_or(|id| id == genesis.id), "{name} is another genesis file: its id is {}", genesis.id);
+    Ok(genesis)
 }

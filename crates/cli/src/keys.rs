@@ -98,10 +98,10 @@ pub struct NewFile {
 }
 
 #[derive(clap::Args)]
-struct Cost {
+pub(crate) struct Cost {
     /// Opening the file takes 2^N KiB of memory: 18 is 256 MiB and about a second.
     #[arg(long, value_name = "N", default_value = "18", env = "CUSTODY_WORK_FACTOR", value_parser = work_factor)]
-    work_factor: WorkFactor,
+    pub(crate) work_factor: WorkFactor,
 }
 
 fn work_factor(text: &str) -> Result<WorkFactor, String> {

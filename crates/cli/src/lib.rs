@@ -10,6 +10,8 @@ mod completions;
 mod config;
 mod cut;
 mod genesis;
+mod init;
+mod join;
 mod keys;
 mod list;
 mod log;
@@ -25,10 +27,12 @@ pub mod runtime;
 mod search;
 mod sponsor;
 mod status;
+mod vote;
 mod watch;
 
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// A state is copied on one thread and dropped on another. With glibc's allocator, that is a fifth of what a request costs.
@@ -54,6 +58,12 @@ pub enum Command {
     Signer(node::Args),
     /// Run a sponsor, which raises the fees of stuck transactions, or work with its wallet.
     Sponsor(sponsor::Args),
+    /// Become an operator: make this machine's keys and cards.
+    Init(init::Args),
+    /// Check the genesis file, and write and check the configurations of this machine's nodes.
+    Join(join::Args),
+    /// Review and check a motion, and approve it with a hardware wallet.
+    Vote(vote::Args),
     /// Make key files, and show their public keys.
     Keys(keys::Args),
     /// Make a member's or a replica's public card.
@@ -100,6 +110,9 @@ impl Command {
             Self::Gateway(args) => node::run(args, node::gateway),
             Self::Signer(args) => node::run(args, node::signer),
             Self::Sponsor(args) => sponsor::run(args),
+            Self::Init(args) => init::run(args),
+            Self::Join(args) => join::run(args),
+            Self::Vote(args) => vote::run(args),
             Self::Keys(args) => keys::run(args),
             Self::Card(args) => card::run(args),
             Self::Genesis(args) => genesis::run(args),
@@ -123,7 +136,7 @@ impl Command {
 
 /// Parses the command line, runs the command, and reports a failure in one line.
 pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
-    let command = Program::parse().command;
+    let command = Program::try_parse().unwrap_or_else(|error| without_urls(error).exit()).command;
     match threshold::Arithmetic::from_env().map_err(Into::into).and_then(|_| run(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -132,6 +145,16 @@ pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
             ExitCode::FAILURE
         }
     }
+}
+
+/// A usage error quotes the argument at fault, and a URL may hold a password.
+fn without_urls(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand] {
+        if error.get(kind).map(ToString::to_string).is_some_and(|it| it.contains("://") || it.contains('@')) {
+            error.insert(kind, ContextValue::String("(a URL)".into()));
+        }
+    }
+    error
 }
 
 /// Which federations a build can serve depends on its rules, and not on its release.

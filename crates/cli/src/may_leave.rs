@@ -11,7 +11,7 @@ use crate::runtime::block_on;
 #[command(after_help = "\
 Examples:
   custody may-leave dave
-  custody may-leave --signer-only dave && systemctl disable --now custody@signer
+  custody may-leave --signer-only dave && systemctl mask --now custody@signer
   custody may-leave --briefly alice && systemctl restart custody@signer")]
 pub struct Args {
     /// A member's name or identity key, or a replica's name. For a replica whose name has passed to another, give

@@ -4,11 +4,12 @@ use std::io::{IsTerminal, stdin};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bitcoin::{Amount, OutPoint, Txid};
 use federation::governance::Action;
 use federation::{Digest, Height, Key, Rules};
 use follower::Federation;
+use operator::checks::Checks;
 use operator::log::Log;
 use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation, Standing};
 use operator::{card, files};
@@ -31,6 +32,15 @@ Examples:
 pub struct Args {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    source: Source,
+    #[command(flatten)]
+    format: Format,
+}
+
+// Where a command finds the log.
+#[derive(clap::Args)]
+pub(crate) struct Source {
     /// The federation's genesis file.
     #[arg(long, value_name = "FILE", global = true, default_value = "genesis.toml")]
     genesis: PathBuf,
@@ -40,8 +50,47 @@ pub struct Args {
     /// Read the log as this node does, from a snapshot if it may, instead of from the genesis file on.
     #[arg(long, value_name = "FILE", global = true, conflicts_with = "genesis")]
     config: Option<PathBuf>,
-    #[command(flatten)]
-    format: Format,
+}
+
+impl Source {
+    pub(crate) fn load(&self) -> Result<Federation> {
+        match &self.config {
+            Some(file) => operator::config::federation_of(file),
+            None => Ok(Federation::load(&self.genesis)?),
+        }
+    }
+}
+
+// What some motions are checked against, beside the log.
+#[derive(clap::Args)]
+pub(crate) struct Evidence {
+    // This lets the check see whether a deposit is really gone. The gain was not measured. It is off because it
+    // needs a ledger node, and only `abandon` and `resume` use it. Give it for every such motion
+    // (journal/bugs/28-small-wrong-answers.md).
+    /// Your ledger node. To abandon a deposit, it must not have that deposit. To resume, it must have that block.
+    #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
+    ledger: Option<String>,
+    #[command(flatten, next_help_heading = "To release dust that only gateways list")]
+    gateways: Gateways,
+}
+
+impl Evidence {
+    pub(crate) async fn check(&self, log: &Log, proposal: &Proposal) -> Result<Checks> {
+        let Self { ledger, gateways } = self;
+        proposal.check_basis(log.state())?;
+        let mut checks = motion::preflight(log, &proposal.motion).await;
+        let is_pending = Standing::of(log.state(), &proposal.motion) != Standing::Carried;
+        if is_pending && let Action::Abandon { txid } = proposal.motion.action {
+            checks.require("deposit", motion::check_lost(log.state(), txid, ledger.as_deref()).await);
+        }
+        if is_pending && let (Action::Resume { height }, Some(ledger)) = (&proposal.motion.action, ledger) {
+            checks.require("block", motion::check_fork(log.state(), *height, ledger).await);
+        }
+        if is_pending && let Action::ReleaseDust(stated) = &proposal.motion.action {
+            checks.require("dust", motion::check_dust(&gateways.client(), stated).await);
+        }
+        Ok(checks)
+    }
 }
 
 #[derive(clap::Subcommand)]
@@ -70,14 +119,8 @@ enum Command {
     /// Check that a motion would work: are the new members, replicas and release ready, and does the reserve cover the sweep?
     Check {
         motion: PathBuf,
-        // This lets the check see whether a deposit is really gone. The gain was not measured. It is off because it
-        // needs a ledger node, and only `abandon` and `resume` use it. Give it for every such motion
-        // (journal/bugs/28-small-wrong-answers.md).
-        /// Your ledger node. To abandon a deposit, it must not have that deposit. To resume, it must have that block.
-        #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
-        ledger: Option<String>,
-        #[command(flatten, next_help_heading = "To release dust that only gateways list")]
-        gateways: Gateways,
+        #[command(flatten)]
+        evidence: Evidence,
     },
     /// On the cold machine: show all that a motion says, and sign it. This uses no network.
     Approve {
@@ -240,20 +283,16 @@ impl NewAction {
     }
 }
 
-pub fn run(Args { command, genesis, config, format }: Args) -> Result<()> {
+pub fn run(Args { command, source, format }: Args) -> Result<()> {
     if let Command::Approve { motion, id, key, passphrase, out } = command {
         service::harden();
-        let proposal = Proposal::read(&motion, &files::read_genesis(&genesis)?.id)?;
+        let proposal = Proposal::read(&motion, &files::read_genesis(&source.genesis)?.id)?;
         confirm(&proposal, id)?;
         proposal.approve(&key.open(&passphrase)?)?.write(&out)?;
         let text = format!("Approved. Take {} to any machine that can reach the bulletin.", out.display());
         return format.print_as(&json!({ "motion": proposal.motion.id(), "file": out }), text);
     }
-    let federation = match config {
-        Some(file) => operator::config::federation_of(&file)?,
-        None => Federation::load(&genesis)?,
-    };
-    block_on(run_online(command, federation, format))
+    block_on(run_online(command, source.load()?, format))
 }
 
 async fn run_online(command: Command, federation: Federation, format: Format) -> Result<()> {
@@ -269,35 +308,16 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
         }
         Command::Fetch { id, out } => {
             let log = Log::open_at_present(federation).await?;
-            ensure!(
-                !log.state().is_carried(&id),
-                "that motion was carried, and the log's state keeps only open ones"
-            );
-            let (_, open) =
-                log.state().open_motions().find(|open| *open.0 == id).context("no such motion is open")?;
-            save(&log, Proposal::of(log.state(), open.motion.clone()), &out).await
+            save(&log, Proposal::fetch(log.state(), &id)?, &out).await
         }
         Command::Show { motion } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
             proposal.check_basis(log.state())?;
             format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
         }
-        Command::Check { motion, ledger, gateways } => {
+        Command::Check { motion, evidence } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
-            proposal.check_basis(log.state())?;
-            let mut checks = motion::preflight(&log, &proposal.motion).await;
-            let is_pending = Standing::of(log.state(), &proposal.motion) != Standing::Carried;
-            if is_pending && let Action::Abandon { txid } = proposal.motion.action {
-                checks.require("deposit", motion::check_lost(log.state(), txid, ledger.as_deref()).await);
-            }
-            if is_pending
-                && let (Action::Resume { height }, Some(ledger)) = (&proposal.motion.action, &ledger)
-            {
-                checks.require("block", motion::check_fork(log.state(), *height, ledger).await);
-            }
-            if is_pending && let Action::ReleaseDust(stated) = &proposal.motion.action {
-                checks.require("dust", motion::check_dust(&gateways.client(), stated).await);
-            }
+            let checks = evidence.check(&log, &proposal).await?;
             format.print(&checks)?;
             if !log.is_confirmed().await {
                 eprintln!("{}", operator::log::UNCONFIRMED);

@@ -66,6 +66,11 @@ impl Passphrase {
             .unless_blank(key_file)
     }
 
+    /// Lets a short-lived command of ours find it, so that a person types it once.
+    pub fn hand_to(&self, command: &mut std::process::Command) {
+        command.env(PASSPHRASE_VARIABLE, self.0.expose_secret());
+    }
+
     /// Writes a new passphrase file that only its owner can read.
     pub fn save(&self, file: impl AsRef<Path>) -> Result<(), Error> {
         let file = file.as_ref();

@@ -42,6 +42,11 @@ impl Draft {
         })
     }
 
+    /// Reads one.
+    pub fn read(path: &Path) -> Result<Self> {
+        files::read(path, "a draft of a card")
+    }
+
     /// Writes it to a new file.
     pub fn write(&self, path: &Path) -> Result<()> {
         files::write(path, "A member's card, which still needs `custody card sign`.", self)
@@ -69,6 +74,16 @@ pub fn read(path: &Path) -> Result<Card> {
     let card: Card = files::read(path, "a signed member's card")?;
     card.check().with_context(|| path.display().to_string())?;
     Ok(card)
+}
+
+/// Writes a member's card to a new file.
+pub fn write(path: &Path, card: &Card) -> Result<()> {
+    files::write(path, "A member's card. It is public.", card)
+}
+
+/// Writes a replica's card to a new file.
+pub fn write_replica(path: &Path, card: &Replica) -> Result<()> {
+    files::write(path, "A bulletin replica's card. It is public.", card)
 }
 
 /// A replica's card.
@@ -101,7 +116,7 @@ pub fn replica_public_key(key: &ReplicaKey) -> [u8; 32] {
 }
 
 /// A member's card in one line.
-#[derive(Clone, Serialize)]
+#[derive(Clone, PartialEq, Serialize)]
 pub struct Summary {
     /// The member's name.
     pub name: String,

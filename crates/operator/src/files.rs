@@ -51,13 +51,8 @@ pub fn write(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
 /// Creates a file, whole and durably. Finding the same bytes there is no error, so a command can be run again.
 pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
     let write = || {
-        let folder = service::folder_of(path);
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(bytes)?;
-        draft.as_file().set_permissions(readers.permissions())?;
-        draft.as_file().sync_all()?;
-        draft.persist_noclobber(path)?;
-        service::sync_folder(folder)
+        draft(path, bytes, readers)?.persist_noclobber(path)?;
+        service::sync_folder(service::folder_of(path))
     };
     match write() {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => match fs::read(path) {
@@ -66,6 +61,25 @@ pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
         },
         outcome => outcome.with_context(|| format!("cannot write {}", path.display())),
     }
+}
+
+/// The same for a configuration, which is the one kind of file that may be replaced. The same bytes leave it untouched.
+pub(crate) fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
+    let write = || {
+        if fs::read(path).ok().as_deref() != Some(bytes) {
+            draft(path, bytes, readers)?.persist(path)?;
+        }
+        service::sync_folder(service::folder_of(path))
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn draft(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<tempfile::NamedTempFile> {
+    let mut draft = tempfile::NamedTempFile::new_in(service::folder_of(path))?;
+    draft.write_all(bytes)?;
+    draft.as_file().set_permissions(readers.permissions())?;
+    draft.as_file().sync_all()?;
+    Ok(draft)
 }
 
 /// Fails if a file is for another federation.

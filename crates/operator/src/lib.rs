@@ -33,6 +33,7 @@ pub mod rehearsal;
 pub mod renewal;
 pub mod reserves;
 pub mod scratch;
+pub mod setup;
 pub mod spreadsheet;
 pub mod status;
 pub mod table;

@@ -132,7 +132,7 @@ impl Log {
     }
 
     /// Reads on to the present, and adds the events on the way, also if it then fails.
-    pub(crate) async fn read_to_present(&mut self, events: &mut Vec<Event>) -> Result<()> {
+    pub async fn read_to_present(&mut self, events: &mut Vec<Event>) -> Result<()> {
         let see = |update: Update| {
             self.hash = Some(update.hash);
             events.extend(update.events);

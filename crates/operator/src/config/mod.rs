@@ -15,7 +15,13 @@ pub use self::{check::check, role::Role};
 
 /// A commented configuration, with these fields set.
 pub fn generate(role: Role, settings: &[(String, String)]) -> Result<String> {
-    settings.iter().try_fold(role.template(), |text, (field, value)| {
+    change(role, role.template(), settings)
+}
+
+/// The same configuration, with these fields set.
+pub(crate) fn change(role: Role, text: String, settings: &[(String, String)]) -> Result<String> {
+    role.accepts(&text).map_err(|error| anyhow!("{}", error.message()))?;
+    settings.iter().try_fold(text, |text, (field, value)| {
         let text = set(&text, field, value).with_context(|| format!("`{field}` is no field"))?;
         role.accepts(&text).map_err(|error| anyhow!("`{field}`: {}", error.message()))?;
         Ok(text)

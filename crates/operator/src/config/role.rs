@@ -1,5 +1,7 @@
 //! The kinds of node, and the template of each one's configuration.
 
+use std::{fmt, path::PathBuf};
+
 const HEADING: &str = "\
 # Relative paths start at this file's folder. CUSTODY_<FIELD> in the environment overrides a field, with __
 # between levels. `custody config check` tries it all.
@@ -7,7 +9,7 @@ const HEADING: &str = "\
 ";
 
 /// A kind of node.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Role {
     /// Holds a share, and signs.
     Signer,
@@ -19,7 +21,19 @@ pub enum Role {
     Sponsor,
 }
 
+/// As the command that runs it.
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
 impl Role {
+    /// Its configuration in an operator's folder.
+    pub fn file(self) -> PathBuf {
+        format!("{self}.toml").into()
+    }
+
     pub(super) fn template(self) -> String {
         let keys = |name| include_str!("keys.toml").replace("{key}", name);
         let follower = include_str!("follower.toml");

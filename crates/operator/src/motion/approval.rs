@@ -26,6 +26,13 @@ pub struct Vote {
     pub(super) bytes: Vec<u8>,
 }
 
+impl Vote {
+    /// Whether it is this custodian's, for this motion.
+    pub fn is_by(&self, custodian: &Key, motion: &Motion) -> bool {
+        self.custodian == *custodian && self.motion == *motion
+    }
+}
+
 impl Approval {
     /// Writes a new file.
     pub fn write(&self, path: &Path) -> Result<()> {

@@ -46,6 +46,13 @@ impl Proposal {
         Self { federation: *state.id(), basis: basis.unwrap_or_default(), motion }
     }
 
+    /// The proposal of a motion that is open on the log.
+    pub fn fetch(state: &State, id: &Digest) -> Result<Self> {
+        ensure!(!state.is_carried(id), "that motion was carried, and the log's state keeps only open ones");
+        let (_, open) = state.open_motions().find(|open| open.0 == id).context("no such motion is open")?;
+        Ok(Self::of(state, open.motion.clone()))
+    }
+
     /// Reads a proposal for this federation, and checks all that can be checked offline.
     pub fn read(path: &Path, federation: &Digest) -> Result<Self> {
         let proposal: Self = files::read(path, "a motion")?;

@@ -19,14 +19,21 @@ pub struct Submitted {
     awaited: Vec<String>,
 }
 
+impl Submitted {
+    /// For a motion that was carried earlier.
+    pub fn carried(state: &State, motion: Digest) -> Self {
+        let approvals = state.active().map_or(0, |active| active.committee.threshold());
+        Self { motion, carried: true, approvals, awaited: Vec::new() }
+    }
+}
+
 /// Submits approvals of one motion, until it is carried. One that has been counted already is skipped.
 pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
     let motion = &votes.first().context("there is no approval to submit")?.motion;
     ensure!(votes.iter().all(|vote| vote.motion == *motion), "these approvals are for different motions");
     let (id, mut approvals) = (motion.id(), Review::of(log.state(), motion).approved_by.len());
     if Standing::of(log.state(), motion) == Standing::Carried {
-        let approvals = log.state().active().map_or(0, |active| active.committee.threshold());
-        return Ok(Submitted { motion: id, carried: true, approvals, awaited: Vec::new() });
+        return Ok(Submitted::carried(log.state(), id));
     }
     votes.iter().try_for_each(|vote| check(log.state(), vote))?;
     for vote in votes {
