@@ -77,3 +77,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 64 | [Where a payout waits](64-waits.md) | A sweep gets one thread that rests on a busy host, and a payout waits for a poll and not for a silent member. Two long stalls are unexplained. |
 | 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. |
 | 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. |
+| 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. |

@@ -93,9 +93,9 @@ pub struct Founders {
     pub ledger: Machine,
     pub sim: Sim,
     pub gateway: SocketAddr,
-    ledger_address: SocketAddr,
+    pub ledger_address: SocketAddr,
     ports: Ports,
-    root: TempDir,
+    pub root: TempDir,
 }
 
 impl Founders {
@@ -140,7 +140,7 @@ impl Founders {
         founders
     }
 
-    async fn start_ledger() -> Self {
+    pub async fn start_ledger() -> Self {
         let (root, ports) =
             (tempfile::tempdir().unwrap(), service::free_ports(2 + NAMES.len() * PORTS_EACH).unwrap());
         let (ledger_address, gateway) = (ports.address(0), ports.address(1));

@@ -24,11 +24,14 @@ async fn sign_with(device: &Xpriv, machine: &Machine, name: &str) {
     let asked = String::from_utf8(asked.stderr).unwrap();
     let message =
         asked.lines().find(|line| line.starts_with("custody ")).unwrap_or_else(|| panic!("{asked}"));
+    machine.run(&format!("echo {} | {script}", signature(device, message))).await;
+}
+
+/// What a device answers.
+pub fn signature(device: &Xpriv, message: &str) -> String {
     let hash = Message::from_digest(signed_msg_hash(message).to_byte_array());
     let signature = Secp256k1::new().sign_ecdsa(&hash, &device.private_key).serialize_compact();
-    machine
-        .run(&format!("echo {} | {script}", BASE64_STANDARD.encode([&[31], &signature[..]].concat())))
-        .await;
+    BASE64_STANDARD.encode([&[31], &signature[..]].concat())
 }
 
 #[tokio::test]

@@ -91,7 +91,7 @@ impl Machine {
             .for_each(|path| fs::remove_file(path).unwrap());
     }
 
-    fn shell(&self, script: &str) -> Command {
+    pub fn shell(&self, script: &str) -> Command {
         let mut command = Command::new("bash");
         command.args(["-euo", "pipefail", "-c", script]).current_dir(&self.folder);
         command.env_clear().envs(&self.variables).stdin(Stdio::null()).kill_on_drop(true);
