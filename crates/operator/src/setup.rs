@@ -206,7 +206,7 @@ impl Folder {
             changes.extend(settings.iter().filter_map(|it| Some((field_of(role, &it.0)?, it.1.clone()))));
             let text = match role.file().exists() {
                 true => files::read_text(&role.file())?,
-                false => config::generate(*role, &self.first_settings(*role, passphrase_file)?)?,
+                false => config::generate(*role, &self.first_settings(*role, genesis, passphrase_file)?)?,
             };
             config::change(*role, text, &changes).with_context(|| role.file().display().to_string())
         };
@@ -218,17 +218,27 @@ impl Folder {
         Ok(roles)
     }
 
-    fn first_settings(&self, role: Role, passphrase_file: Option<&Path>) -> Result<Vec<(String, String)>> {
+    fn first_settings(
+        &self,
+        role: Role,
+        genesis: &Path,
+        passphrase_file: Option<&Path>,
+    ) -> Result<Vec<(String, String)>> {
         let (host, port) = self.0.endpoint.rsplit_once(':').context("the draft has no port")?;
-        let mut settings = Vec::new();
-        for ((_, field, ip), port) in
-            LISTENERS.into_iter().zip(ports(port.parse()?)?).filter(|it| it.0.0 == role)
-        {
+        let (ports, mut settings) = (ports(port.parse()?)?, Vec::new());
+        for ((_, field, ip), port) in LISTENERS.into_iter().zip(ports).filter(|it| it.0.0 == role) {
             let ip = if ip == "0.0.0.0" && host.starts_with('[') { "[::]" } else { ip };
             settings.push((field.into(), format!("{ip}:{port}")));
         }
         if let Some(file) = passphrase_file.filter(|file| role != Role::Gateway && file.is_file()) {
             settings.push(("passphrase_file".into(), absolute(file)?.display().to_string()));
+        }
+        // The release of rules 2 replays its own volumes with this file, and has no such field.
+        if role == Role::Gateway
+            && Path::new(SPONSOR_KEY).exists()
+            && files::read_genesis(genesis)?.charter.rules.0 > 2
+        {
+            settings.push(("sponsors".into(), format!(r#"{{ ours = "127.0.0.1:{}" }}"#, ports[6])));
         }
         Ok(settings)
     }

@@ -112,6 +112,8 @@ impl Seven {
         for (wallet, machine) in wallets.into_iter().zip(&*machines) {
             let payment =
                 TxOut { value: Amount::ONE_BTC, script_pubkey: wallet.assume_checked().script_pubkey() };
+            let read = |file| fs::read_to_string(machine.file(file)).unwrap().parse::<toml::Table>().unwrap();
+            assert_eq!(read("gateway.toml")["sponsors"]["ours"], read("sponsor.toml")["metrics"]);
             world.sim.pay(&[payment], true).await.unwrap();
             machine.await_json("sponsor statement --config sponsor.toml", "/received", 100_000_000).await;
         }
