@@ -22,7 +22,7 @@ Nor do they count copying files, paying from a wallet, or the device's own progr
 | Where do the files live under systemd? | All in `/etc/custody`, as the runbook's commands expect. A drop-in gives each node's user its own two files. | Copying into a folder for each role leaves two copies of each key. Changing the unit itself would break those who have such folders. |
 
 The units were never run under systemd. The tests install them with `deploy/install`, and interpret their conditions, credentials and commands, all as one user.
-`join` was not tried on a federation that began under rules 2.
+By hand, a newcomer also joined a federation that began under rules 2 and had upgraded. No test does that.
 
 ## TLS
 
@@ -49,3 +49,6 @@ checked in `operator/src/custodian.rs`. The tests of whole federations sign with
 `.ci/release` maps the paths of the source and of Cargo's home to fixed ones, and fixes the time. It was run once: both builds had the same hash, after 59 minutes of processor time. That is too dear for every CI run.
 Both were on one machine, so nothing shows that another machine gets the same bytes. A stand-in for the compiler showed that unequal builds release nothing.
 The package's signature verified, and its installed binary founded 5-of-7, replaced an operator and paid withdrawals.
+It was built before the message about certificates was mended, and failed the proxy's test at that message.
+
+CI's step `installation` runs the same tests on the binary of `cargo install --git`. They run there alone, since two dozen more nodes would slow the other tests of real processes.
