@@ -94,7 +94,7 @@ async fn a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets
     let running = site.start_replica();
     site.record("signer", Position(3)).await;
     stop(&running, &site.federation.genesis.charter.replicas[0]).await;
-    eventually(|| !service::DataDir::is_locked(&site.path("b1"))).await;
+    eventually(|| !service::DataDir::is_locked(site.path("b1"))).await;
     site.stop_the_stand_ins();
 
     let folder = site.path("b1/bulletin");
