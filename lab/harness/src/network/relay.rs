@@ -12,11 +12,12 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::{
         TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
@@ -37,12 +38,16 @@ const WINDOW_BYTES: usize = 4 << 20;
 const READ_AHEAD: Duration = Duration::from_millis(2);
 /// For the same reason pieces are due this much early. That makes delays right on average.
 const TIMER_LATENESS: Duration = Duration::from_micros(500);
+/// How often a connection that cannot be made is looked at again.
+const CONNECT_RETRY: Duration = Duration::from_millis(250);
 
 /// What happens to bytes on their way.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Effect {
     /// Nothing passes. If it `breaks`, what was waiting is lost with its connection when the cut ends.
     Cut { breaks: bool },
+    /// New connections are not made until this ends. The callee never hears of one that its caller has given up.
+    Unreachable,
     /// They arrive up to this much later.
     Delay(Duration),
     /// With this probability they are lost, and their connection with them.
@@ -154,6 +159,13 @@ impl Relay {
 
     async fn relay(self: Arc<Self>, mut near: TcpStream) -> io::Result<()> {
         let Route { caller, callee, target, delay, .. } = &self.route;
+        // Callers dial a lost machine again and again, and no relay has descriptors enough to keep all those calls.
+        while self.effects(caller, callee).contains(&Effect::Unreachable) {
+            if matches!(near.ready(Interest::READABLE).now_or_never(), Some(Ok(it)) if it.is_read_closed()) {
+                return Ok(());
+            }
+            sleep(CONNECT_RETRY).await;
+        }
         // The kernel has answered the call at once. Over the distance, TCP's handshake takes a round trip.
         if !delay.is_zero() {
             sleep(2 * *delay).await;
@@ -235,7 +247,7 @@ impl Relay {
                 }
                 Effect::Delay(delay) => sleep(delay).await,
                 Effect::Lose(probability) => is_lost |= rand::random::<f64>() < probability,
-                Effect::Divert(_) => {}
+                Effect::Unreachable | Effect::Divert(_) => {}
             }
         }
         if is_lost { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
@@ -271,6 +283,12 @@ mod tests {
 
     /// The two ends of a connection from `a` to `b`.
     async fn connect(delay: Duration, mbit_of_b: Option<u32>) -> (Relays, TcpStream, TcpStream) {
+        let (relays, address, server) = listen(delay, mbit_of_b).await;
+        (relays, TcpStream::connect(address).await.unwrap(), server.accept().await.unwrap().0)
+    }
+
+    /// The address that `a` dials to reach `b`, and where `b` listens.
+    async fn listen(delay: Duration, mbit_of_b: Option<u32>) -> (Relays, SocketAddr, TcpListener) {
         let (port, server) =
             (service::free_ports(1).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
         let links = Links::map(&tempfile::tempfile().unwrap(), vec!["a".into(), "b".into()]).unwrap();
@@ -280,7 +298,7 @@ mod tests {
         relays
             .open(Route { caller: "a".into(), callee: "b".into(), address, target, source: None, delay })
             .unwrap();
-        (relays, TcpStream::connect(address).await.unwrap(), server.accept().await.unwrap().0)
+        (relays, address, server)
     }
 
     /// Only the least times are asserted, which no busy machine can break.
@@ -317,5 +335,21 @@ mod tests {
         relays.impose(2, Rule::new(&["b".into()], &["a".into()], Effect::Lose(1.0)));
         b.write_u8(3).await.unwrap();
         assert!(a.read_u8().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_call_to_an_unreachable_node_waits_and_leaves_nothing_behind_if_it_is_given_up() {
+        let (relays, address, server) = listen(Duration::ZERO, None).await;
+        relays.impose(1, Rule::new(&["a".into()], &["b".into()], Effect::Unreachable));
+        let call = async |byte| {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            socket.write_u8(byte).await.unwrap();
+            socket
+        };
+        let (mut given_up, _patient) = (call(1).await, call(2).await);
+        given_up.shutdown().await.unwrap();
+        timeout(crate::PATIENCE, given_up.read_u8()).await.expect("the relay lets go of it").unwrap_err();
+        relays.lift(1);
+        assert_eq!(server.accept().await.unwrap().0.read_u8().await.unwrap(), 2);
     }
 }
