@@ -140,8 +140,11 @@ fn print(report: &Report, json: bool) -> Result<()> {
         println!("{:<32}{}", format!("{name}.received_bytes"), traffic.received_bytes);
         println!("{:<32}{}", format!("{name}.sent_bytes"), traffic.sent_bytes);
     }
-    for (name, value) in serde_json::to_value(&report.surge)?.as_object().into_iter().flatten() {
-        println!("surge.{name:<26}{}", in_words(&value.to_string()));
+    let (surge, slowest) = (serde_json::to_value(&report.surge)?, serde_json::to_value(&report.slowest)?);
+    for (part, figures) in [("surge", surge), ("slowest", slowest)] {
+        for (name, value) in figures.as_object().into_iter().flatten() {
+            println!("{:<32}{}", format!("{part}.{name}"), in_words(&value.to_string()));
+        }
     }
     Ok(())
 }

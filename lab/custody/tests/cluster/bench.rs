@@ -36,6 +36,7 @@ fn two_handovers_with_failures_in_mid_sweep() {
         );
         assert!(figure("signer_cpu_s") > 0.0 && figure("peak_signer_rss_mib") > 1.0, "{figures:#}");
     }
+    assert!(report["slowest"]["paid_ms"].as_f64() >= report["wait_max_ms"].as_f64(), "{report:#}");
     let progress = String::from_utf8(output.stderr).unwrap();
     assert!(progress.lines().last().unwrap().starts_with("worst_5s_p99_ms="), "{progress}");
 }

@@ -57,6 +57,8 @@ pub(super) struct Kept {
     /// The least by which our clock was ahead of a block's when it arrived: the offset between the two clocks,
     /// and a few milliseconds of consensus.
     pub(super) clock_offset_us: Option<i64>,
+    /// When each block reached us.
+    pub(super) arrivals_us: Vec<u64>,
     pub(super) fork: Option<String>,
     /// Entries, and whether they opened in a batch.
     unconfirmed: Vec<(Bytes, bool)>,
@@ -128,7 +130,8 @@ async fn read_until_a_cut(
 
 fn apply(federation: &Federation, state: &mut State, block: &Block, kept: &Mutex<Kept>) -> Result<()> {
     let (id, time_us) = (*state.id(), block.timestamp_ms * 1_000);
-    let offset_us = service::now_us() as i64 - time_us as i64;
+    let arrived_us = service::now_us();
+    let offset_us = arrived_us as i64 - time_us as i64;
     let entries: Vec<_> = block.entries.iter().map(|bytes| &**bytes).collect();
     let opened: Vec<_> = Entry::open_all(&entries, &id).into_iter().map(Result::ok).collect();
     let verdicts: Vec<_> = block.entries.iter().cloned().zip(opened.iter().map(Option::is_some)).collect();
@@ -138,6 +141,7 @@ fn apply(federation: &Federation, state: &mut State, block: &Block, kept: &Mutex
     let events = federation.apply(state, block, &entries)?;
     let mut kept = lock(kept);
     kept.unconfirmed.extend(verdicts);
+    kept.arrivals_us.push(arrived_us);
     (kept.tally.position, kept.tally.time) = (state.position(), state.now());
     for (kind, entry) in kinds.into_iter().zip(&block.entries) {
         *kept.tally.bytes.entry(kind).or_default() += entry.len() as u64;
