@@ -138,7 +138,7 @@ impl Reader {
     }
 
     /// The same, with its record unless it comes from a file.
-    pub(crate) async fn next_with_record(&mut self) -> Result<(Block, Option<Record>), Error> {
+    pub async fn next_with_record(&mut self) -> Result<(Block, Option<Record>), Error> {
         self.volume.rules.check()?;
         self.next_under_any_rules().await
     }

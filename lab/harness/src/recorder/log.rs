@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use bulletin::Block;
+use bulletin::{Block, Record};
 use bytes::Bytes;
 use federation::{Body, Digest, Entry, Position, State, Statement, Timestamp};
 use follower::{Federation, Reader};
@@ -31,7 +31,7 @@ pub struct LogGrowth {
 pub(crate) struct Tally {
     pub(crate) position: Position,
     pub(crate) time: Timestamp,
-    /// By the kind of entry.
+    /// By the kind of entry. `headers_and_certificates` is all else that replicas have sent with them.
     pub(crate) bytes: BTreeMap<&'static str, u64>,
 }
 
@@ -116,11 +116,11 @@ async fn read_until_a_cut(
         }
     });
     loop {
-        let block = tokio::select! {
-            block = reader.next() => block?,
+        let (block, record) = tokio::select! {
+            block = reader.next_with_record() => block?,
             Some(come) = cut.join_next() => return Ok(come?),
         };
-        apply(&federation, &mut state, &block, kept)?;
+        apply(&federation, &mut state, &block, record, kept)?;
         reader.turn_to(state.volume());
         if state.term() == federation.term() {
             states.send_replace(Arc::new(state.clone()));
@@ -128,7 +128,13 @@ async fn read_until_a_cut(
     }
 }
 
-fn apply(federation: &Federation, state: &mut State, block: &Block, kept: &Mutex<Kept>) -> Result<()> {
+fn apply(
+    federation: &Federation,
+    state: &mut State,
+    block: &Block,
+    record: Option<Record>,
+    kept: &Mutex<Kept>,
+) -> Result<()> {
     let (id, time_us) = (*state.id(), block.timestamp_ms * 1_000);
     let arrived_us = service::now_us();
     let offset_us = arrived_us as i64 - time_us as i64;
@@ -139,7 +145,10 @@ fn apply(federation: &Federation, state: &mut State, block: &Block, kept: &Mutex
     let entries: Vec<Entry> = opened.into_iter().flatten().collect();
     let gap_ms = state.active().map_or(0, |_| block.timestamp_ms.saturating_sub(state.now().0));
     let events = federation.apply(state, block, &entries)?;
+    let entry_bytes: usize = block.entries.iter().map(Bytes::len).sum();
+    let other_bytes = record.map_or(0, |record| record.frame().len() - entry_bytes);
     let mut kept = lock(kept);
+    *kept.tally.bytes.entry("headers_and_certificates").or_default() += other_bytes as u64;
     kept.unconfirmed.extend(verdicts);
     kept.arrivals_us.push(arrived_us);
     (kept.tally.position, kept.tally.time) = (state.position(), state.now());

@@ -259,7 +259,7 @@ async fn idle(binary: &Path, options: &Options, seconds: u64) -> Result<f64> {
     sleep(Duration::from_secs(seconds)).await;
     let last = recorder.state().position();
     recorder.wait_for("another block", |state| state.position() > last).await?;
-    let rate = LogRate::between(devnet, &start, &recorder.log_tally()).await?;
+    let rate = LogRate::between(&start, &recorder.log_tally());
     Ok(rate.log_bytes_per_s as f64 * 86_400.0 / 1e6)
 }
 
