@@ -6,7 +6,7 @@ use bitcoin::{Amount, Txid};
 use federation::{
     Event, FeeRate, Params, Planned, Request, Statement,
     governance::Action,
-    settlement::{Memo, Observation, Report, Stuck},
+    settlement::{Memo, Observation, Report, Sighting, Stuck},
     withdrawals::Refusal,
 };
 use rand::{Rng, SeedableRng};
@@ -230,6 +230,25 @@ fn the_log_takes_a_sweeps_signatures_only_once_it_is_stuck() {
         world.step();
         assert_eq!(world.state.vault().flight(sweep.number).unwrap().signatures().is_some(), is_taken);
     }
+}
+
+#[test]
+fn a_sweep_that_pays_enough_is_late_only_when_its_other_parts_have_stopped_being_mined() {
+    let mut world = World::funded(Params { pool_coins: 1_000, ..Params::default() }, &[BTC; 1_000]);
+    world.rotate(4..8);
+    let (state, parts) = (&world.state, world.state.vault().flights().count());
+    let first = state.vault().flights().next().unwrap().planned.number;
+    let listed = |first_is, rate| {
+        let seen = Observation { tip: world.tip() + 100, fee_rate: Some(FeeRate::per_vb(rate)) };
+        state
+            .stuck_flights(&seen, |it| if it.planned.number == first { first_is } else { Sighting::Pooled })
+            .len()
+    };
+    assert!(parts > 1);
+    assert_eq!(listed(Sighting::Mined, 1), 0);
+    assert_eq!(listed(Sighting::Mined, 50), parts - 1);
+    assert_eq!(listed(Sighting::Unknown, 1), parts - 1);
+    assert_eq!(listed(Sighting::Pooled, 1), parts);
 }
 
 #[test]

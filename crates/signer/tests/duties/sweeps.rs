@@ -1,6 +1,6 @@
 //! Who signs a sweep, how often, and what payouts notice of it.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, ops::Range, time::Duration};
 
 use bitcoin::{Amount, TxOut};
 use federation::{Epoch, Purpose};
@@ -42,6 +42,25 @@ fn a_saturated_host_signs_nothing_twice_and_payouts_go_first() {
     world.await_retirement();
     world.settle();
     assert_eq!(signatures(&world), planned_inputs(&world));
+}
+
+/// Every node would verify them, and that would slow the sweep further.
+#[test]
+fn a_sweep_that_is_only_slow_puts_no_signatures_on_the_log() {
+    let mut world = World::funded(4, 4, 16_000);
+    world.net.background_cost = Duration::from_micros(400);
+    world.rotate(0..4);
+    let longest = Cell::new(0);
+    world.run_until("retirement", |World { state, taken, .. }| {
+        for flight in state.vault().flights() {
+            assert!(flight.signatures().is_none() && !state.is_stuck(flight));
+            if !taken.contains_key(&flight.planned.txid) {
+                longest.set(longest.get().max(state.tip().since(flight.planned.planned_tip)));
+            }
+        }
+        state.epoch(Epoch(0)).unwrap().retired_time.is_some()
+    });
+    assert!(longest.get() > 8, "no part was unsigned for long enough to be late: {longest:?}");
 }
 
 #[test]
