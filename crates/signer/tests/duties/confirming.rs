@@ -66,6 +66,22 @@ fn if_too_few_of_those_that_stay_answer_a_payout_waits_for_the_poll_and_not_for_
 }
 
 #[test]
+fn coordinators_with_a_backlog_ask_for_no_poll_about_later_sweeps() {
+    let mut world = World::funded(4, 5, 12_000);
+    world.net.background_cost = ms(5);
+    world.rotate(1..5);
+    world.run_until("four sweeps for each", |world| world.planned.len() >= 16);
+    world.log_stalled = true;
+    world.run_for(ms(200));
+    let backlog = world.planned.len();
+    (world.log_stalled, world.polls_fail) = (false, true);
+    world.run_for(ms(500));
+    assert!(world.planned.len() > backlog);
+    assert!(!world.polls.is_empty(), "the leaver may not sign without one");
+    assert!(world.polls.iter().all(|(node, _)| *node == 0), "{:?}", world.polls);
+}
+
+#[test]
 fn the_old_committee_reports_an_activation_at_once() {
     let mut world = handing_over(4, 4..8);
     assert_eq!(world.state.confirmers().count(), 2);
