@@ -32,7 +32,17 @@ impl<K> Default for Waves<K> {
 impl<K: Ord> Waves<K> {
     /// Takes all that is `waiting` now, each with how long its waves last. Whatever is left out starts afresh.
     pub fn advance(&mut self, now: Time, waiting: impl IntoIterator<Item = (K, Duration)>) {
-        let passed = MAX_STEP.min(now - std::mem::replace(&mut self.advanced_at, now));
+        self.advance_after(Duration::ZERO, now, waiting);
+    }
+
+    /// The same, for a caller that has chosen to stay away for a `pause`.
+    pub fn advance_after(
+        &mut self,
+        pause: Duration,
+        now: Time,
+        waiting: impl IntoIterator<Item = (K, Duration)>,
+    ) {
+        let passed = (pause + MAX_STEP).min(now - std::mem::replace(&mut self.advanced_at, now));
         let before = std::mem::take(&mut self.waited);
         for (key, length) in waiting {
             let waited = before.get(&key).map_or(0.0, |waited| waited + passed.div_duration_f32(length));

@@ -28,6 +28,8 @@ use crate::{
 pub(super) struct Sweeps {
     waves: Waves<PlanNumber>,
     review_at: Time,
+    /// From the last review to that time.
+    gap: Duration,
 }
 
 /// One key's unsigned transactions, oldest first. Keys have different liars, so none has a say in another's waves.
@@ -48,7 +50,8 @@ impl Sweeps {
         if step.now < self.review_at {
             return;
         }
-        self.review_at = step.now + REVIEW_EVERY;
+        let pause = std::mem::replace(&mut self.gap, relayer.review_gap()).saturating_sub(REVIEW_EVERY);
+        self.review_at = step.now + self.gap;
         let mut backlogs: BTreeMap<Epoch, Backlog> = BTreeMap::new();
         for flight in relayer.unsigned(Lane::Background) {
             let Some(role) = roles.to_sign(&flight.planned) else {
@@ -61,7 +64,8 @@ impl Sweeps {
                 .flights
                 .push(flight);
         }
-        self.waves.advance(step.now, backlogs.values().flat_map(|backlog| backlog.wave_lengths(step, lags)));
+        let lengths = backlogs.values().flat_map(|backlog| backlog.wave_lengths(step, lags));
+        self.waves.advance_after(pause, step.now, lengths);
         for backlog in backlogs.values() {
             let late = backlog.flights.iter().filter(|flight| self.waves.has_come(&flight.planned.number, 1));
             let late_owners = late.map(|flight| backlog.owner(flight)).collect();
