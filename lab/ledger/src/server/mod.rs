@@ -12,6 +12,7 @@ mod http;
 mod methods;
 mod node;
 mod params;
+mod record_writer;
 mod rpc;
 mod schedule;
 

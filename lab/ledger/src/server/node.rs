@@ -1,15 +1,16 @@
 //! The ledger behind its lock, with its files.
 //!
 //! A payout must not wait for anything slow, so the lock is never held while signatures are verified, a block is
-//! built or encoded, or a file is written. Locks are taken in the order `chain`, `record`, `ledger`.
+//! built or encoded, or a file is written. Reads share it, and so do repeats of a waiting transaction, since one ledger
+//! stands in for every signer's own node. `chain` is taken before `ledger`.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, ScriptBuf, Txid};
-use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gauge, histogram};
-use parking_lot::Mutex;
+use metrics::{describe_counter, describe_gauge, describe_histogram, gauge, histogram};
+use parking_lot::RwLock;
 use rayon::prelude::*;
 use service::{DataDir, now_us};
 use tokio::sync::{Mutex as Queue, MutexGuard, Semaphore, oneshot, watch};
@@ -17,9 +18,10 @@ use tokio::task::block_in_place;
 
 use super::block_cache::BlockCache;
 use super::budget::Budget;
+use super::record_writer::RecordWriter;
 use crate::Config;
-use crate::model::{Block, Change, Ledger, Tx, Unverified};
-use crate::store::{self, ChainFile, Record, Syncer};
+use crate::model::{Block, Change, Ledger, Submission, Tx, Unverified};
+use crate::store::{self, ChainFile};
 
 /// More inputs than this are a sweep's, and are verified in the background.
 const MAX_URGENT_INPUTS: usize = 64;
@@ -31,9 +33,8 @@ const ANSWER_BUDGET_BYTES: usize = 512 << 20;
 
 /// What all requests share.
 pub struct Node {
-    ledger: Mutex<Ledger>,
-    record: Mutex<Record>,
-    record_syncer: Syncer,
+    ledger: RwLock<Ledger>,
+    record: RecordWriter,
     /// Whoever holds this is the only one who changes the chain.
     chain: Queue<ChainFile>,
     /// Low-priority threads. They take no lock, so their slowness holds up no one else.
@@ -59,9 +60,8 @@ impl Node {
             .start_handler(|_| service::lower_thread_priority());
         Ok(Self {
             tips: watch::Sender::new(tip_of(&ledger)),
-            ledger: Mutex::new(ledger),
-            record_syncer: record.syncer(),
-            record: Mutex::new(record),
+            ledger: RwLock::new(ledger),
+            record: RecordWriter::start(record)?,
             chain: Queue::new(chain),
             background: background.build()?,
             txid_locks: (0..TXID_LOCKS).map(|_| Queue::new(())).collect(),
@@ -75,12 +75,29 @@ impl Node {
 
     /// Runs something short under the lock.
     pub fn with<T>(&self, action: impl FnOnce(&mut Ledger) -> T) -> T {
-        let mut ledger = self.ledger.lock();
+        let mut ledger = self.ledger.write();
         let start = Instant::now();
         let result = action(&mut ledger);
+        ledger.take_submissions().into_iter().for_each(|submission| self.record.append(submission));
         drop(ledger);
         histogram!("ledger_lock_held_seconds").record(start.elapsed());
         result
+    }
+
+    /// The same, beside other readers.
+    pub fn read<T>(&self, action: impl FnOnce(&Ledger) -> T) -> T {
+        action(&self.ledger.read())
+    }
+
+    /// Accepts a transaction again if it is waiting, and says whether it was. Returns once that is in the record.
+    pub async fn accept_repeat(&self, user: &str, tx: &Arc<Tx>) -> bool {
+        let repeat = || Submission { unix_us: now_us(), user: user.into(), tx: tx.clone(), verdict: Ok(()) };
+        let accepted =
+            self.read(|ledger| ledger.mempool().get(tx.txid).map(|_| self.record.append_repeat(repeat())));
+        if accepted.is_some() {
+            self.record.written().await;
+        }
+        accepted.is_some()
     }
 
     pub fn tip(&self) -> (BlockHash, u32) {
@@ -95,13 +112,16 @@ impl Node {
         // A parent may come while we verify, and bring more to verify. Each round verifies at least one transaction.
         loop {
             let gate = if is_sweep { Some(self.sweep_gate.acquire().await) } else { None };
-            let attempt = self.with(|ledger| match ledger.unverified(txs) {
-                work if work.is_empty() => Ok(decide(ledger, now_us())),
+            let verified = |ledger: &Ledger| match ledger.unverified(txs) {
+                work if work.is_empty() => Ok(()),
                 work => Err(work),
-            });
+            };
+            let attempt = (self.read(verified))
+                .and_then(|()| self.with(|ledger| verified(ledger).map(|()| decide(ledger, now_us()))));
             match attempt {
                 Ok(decision) => {
-                    block_in_place(|| self.write_record());
+                    drop(gate);
+                    self.record.written().await;
                     return decision;
                 }
                 Err(work) if is_sweep => {
@@ -125,28 +145,15 @@ impl Node {
         receiver.await.expect("the pool outlives its node's calls")
     }
 
-    /// Verdicts are taken under the record's lock, so they reach the file in the order in which they were made.
-    fn write_record(&self) {
-        let start = Instant::now();
-        let mut record = self.record.lock();
-        for submission in self.with(Ledger::take_submissions) {
-            let verdict = if submission.verdict.is_ok() { "accepted" } else { "rejected" };
-            counter!("ledger_submissions_total", "verdict" => verdict).increment(1);
-            record.append(submission).expect("the record must be writable");
-        }
-        histogram!("ledger_record_write_seconds").record(start.elapsed());
-    }
-
     pub fn sync_record(&self) {
-        self.write_record();
-        self.record_syncer.sync().expect("the record must be writable");
+        self.record.sync();
     }
 
     pub fn submissions(
         &self,
         from: u64,
     ) -> impl Iterator<Item = anyhow::Result<crate::sim::Submission>> + use<> {
-        self.record.lock().rows(from)
+        self.record.rows(from)
     }
 
     pub fn size_on_disk(&self) -> u64 {
@@ -205,7 +212,7 @@ fn describe_metrics() {
     describe_gauge!("ledger_height", "The height of the best chain.");
     describe_gauge!("ledger_mempool_transactions", "Transactions that the last block left waiting.");
     describe_counter!("ledger_submissions_total", "Verdicts on submitted transactions.");
-    describe_histogram!("ledger_lock_held_seconds", "How long each holder of the ledger's lock kept it.");
+    describe_histogram!("ledger_lock_held_seconds", "How long each writer kept the ledger's lock.");
     describe_histogram!(
         "ledger_record_write_seconds",
         "How long an answer waited for the record to be written."

@@ -18,7 +18,7 @@ use crate::server::params::{self, Params, error};
 const DIFFICULTY: f64 = 4.656542373906925e-10;
 
 pub fn info(node: &Node) -> Value {
-    let mut info = node.with(|ledger| {
+    let mut info = node.read(|ledger| {
         work_and_time(ledger.chain(), ledger.chain().tip(), |tip| {
             json!({
                 "chain": "regtest", "blocks": tip.height, "headers": tip.height, "bestblockhash": tip.hash(),
@@ -32,7 +32,7 @@ pub fn info(node: &Node) -> Value {
 
 pub fn hash_at(node: &Node, params: Params) -> Answer {
     let height: i64 = params.required("height")?;
-    let hash = node.with(|ledger| Some(ledger.chain().at(height.try_into().ok()?)?.hash()));
+    let hash = node.read(|ledger| Some(ledger.chain().at(height.try_into().ok()?)?.hash()));
     hash.map(|hash| json!(hash)).ok_or_else(|| error(code::INVALID_PARAMETER, "Block height out of range"))
 }
 
@@ -41,7 +41,7 @@ pub fn header(node: &Node, params: Params) -> Answer {
     if params.optional("verbose")? == Some(false) {
         return Ok(serialize_hex(&block.header).into());
     }
-    Ok(node.with(|ledger| describe_header(ledger.chain(), &block)))
+    Ok(node.read(|ledger| describe_header(ledger.chain(), &block)))
 }
 
 fn describe_header(chain: &Blockchain, block: &Block) -> Value {
@@ -91,7 +91,7 @@ pub async fn block(node: &Node, params: Params<'_>) -> Result<Bytes, RpcError> {
 
 pub fn find(node: &Node, params: &Params) -> Result<Arc<Block>, RpcError> {
     let hash = params.hash("blockhash")?;
-    node.with(|ledger| ledger.chain().block(hash).cloned())
+    node.read(|ledger| ledger.chain().block(hash).cloned())
         .ok_or_else(|| error(code::NOT_FOUND, "Block not found"))
 }
 
@@ -114,14 +114,14 @@ pub async fn wait(node: &Node, params: Params<'_>) -> Answer {
 pub fn coin(node: &Node, params: Params) -> Answer {
     let outpoint = OutPoint::new(params.hash("txid")?, params.required("n")?);
     let include_mempool = params.optional("include_mempool")?.unwrap_or(true);
-    Ok(node.with(|ledger| {
-        let tip = ledger.chain().tip();
-        ledger.coin(outpoint, include_mempool).map_or(Value::Null, |coin| {
-            json!({
-                "bestblock": tip.hash(), "confirmations": tip.height + 1 - coin.height,
-                "value": btc(coin.value.to_sat()), "scriptPubKey": describe_script(coin.script),
-                "coinbase": coin.is_coinbase,
-            })
+    let found = node.read(|ledger| {
+        let (tip, coin) = (ledger.chain().tip(), ledger.coin(outpoint, include_mempool)?);
+        Some((tip.hash(), tip.height + 1 - coin.height, coin.value, coin.script.to_owned(), coin.is_coinbase))
+    });
+    Ok(found.map_or(Value::Null, |(tip, confirmations, value, script, is_coinbase)| {
+        json!({
+            "bestblock": tip, "confirmations": confirmations, "value": btc(value.to_sat()),
+            "scriptPubKey": describe_script(&script), "coinbase": is_coinbase,
         })
     }))
 }

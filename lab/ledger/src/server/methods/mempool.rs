@@ -15,25 +15,25 @@ use crate::server::params::{Params, block_if_long, error};
 
 pub fn list(node: &Node, params: Params) -> Answer {
     let verbose = params.optional("verbose")?.unwrap_or(false);
-    let txids: Vec<_> = node.with(|ledger| ledger.mempool().entries().map(|entry| entry.tx.txid).collect());
+    let txids: Vec<_> = node.read(|ledger| ledger.mempool().entries().map(|entry| entry.tx.txid).collect());
     if !verbose {
         return Ok(block_if_long(64 * txids.len(), || json!(txids)));
     }
     // The lock is taken for each entry, and one that has left meanwhile is skipped.
-    let entry = |txid: Txid| Some((txid.to_string(), node.with(|ledger| describe(ledger.mempool(), txid))?));
+    let entry = |txid: Txid| Some((txid.to_string(), node.read(|ledger| describe(ledger.mempool(), txid))?));
     Ok(tokio::task::block_in_place(|| txids.into_iter().filter_map(entry).collect()))
 }
 
 pub fn entry(node: &Node, params: Params) -> Answer {
     let txid = params.hash("txid")?;
-    node.with(|ledger| describe(ledger.mempool(), txid))
+    node.read(|ledger| describe(ledger.mempool(), txid))
         .ok_or_else(|| error(code::NOT_FOUND, "Transaction not in mempool"))
 }
 
 /// Like Core without its index of transactions, this finds only what is in the mempool.
 pub fn transaction(node: &Node, params: Params) -> Answer {
     let txid = params.hash("txid")?;
-    let tx = node.with(|ledger| ledger.mempool().get(txid).map(|entry| Arc::clone(&entry.tx)));
+    let tx = node.read(|ledger| ledger.mempool().get(txid).map(|entry| Arc::clone(&entry.tx)));
     let tx = tx.ok_or_else(|| error(code::NOT_FOUND, "No such mempool transaction"))?;
     Ok(block_if_long(tx.size as usize, || serialize_hex::<Transaction>(&tx).into()))
 }
@@ -63,7 +63,7 @@ fn describe(mempool: &Mempool, txid: Txid) -> Option<Value> {
 }
 
 pub fn info(node: &Node) -> Value {
-    node.with(|ledger| {
+    node.read(|ledger| {
         let mempool = ledger.mempool();
         let (usage, max) = mempool.usage_and_max_bytes();
         json!({
@@ -85,5 +85,5 @@ pub fn estimate(node: &Node, params: Params) -> Answer {
     if !matches!(mode.as_deref(), None | Some("unset" | "economical" | "conservative")) {
         return Err(error(code::INVALID_PARAMETER, "Invalid estimate_mode parameter"));
     }
-    Ok(json!({ "feerate": btc(node.with(|ledger| ledger.fee_estimate()).0), "blocks": target.max(2) }))
+    Ok(json!({ "feerate": btc(node.read(|ledger| ledger.fee_estimate()).0), "blocks": target.max(2) }))
 }

@@ -61,7 +61,7 @@ fn is_txid(item: &str) -> bool {
 
 fn resolve(node: &Node, item: &str) -> Result<Arc<Tx>, RpcError> {
     let Ok(txid) = item.parse() else { return submit::decode(item) };
-    node.with(|ledger| ledger.mempool().get(txid).map(|entry| entry.tx.clone()))
+    node.read(|ledger| ledger.mempool().get(txid).map(|entry| entry.tx.clone()))
         .ok_or_else(|| error(code::NOT_FOUND, format!("Transaction {txid} not in mempool.")))
 }
 

@@ -31,7 +31,7 @@ pub async fn pay(node: &Node, params: Params<'_>) -> Answer {
     let broadcast = params.optional("broadcast")?.unwrap_or(true);
     let outputs =
         outputs.into_iter().map(|to| TxOut { value: Amount::from_sat(to.amount), script_pubkey: to.script });
-    let rate = node.with(|ledger| ledger.fee_estimate());
+    let rate = node.read(|ledger| ledger.fee_estimate());
     let txs = [block_in_place(|| faucet::pay(rand::random(), outputs.collect(), rate))];
     if broadcast {
         node.judge(&txs, |ledger, now_us| ledger.send(faucet::USER, &txs[0], Guards::default(), now_us))

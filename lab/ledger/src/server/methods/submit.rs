@@ -24,7 +24,10 @@ pub async fn send(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
     let (guards, caller) = (guards(&params)?, caller.clone());
     uncancellable(async move {
         let txs = [tx];
-        caller.node.judge(&txs, |ledger, now_us| ledger.send(&caller.user, &txs[0], guards, now_us)).await?;
+        let (node, user) = (&caller.node, &caller.user);
+        if !node.accept_repeat(user, &txs[0]).await {
+            node.judge(&txs, |ledger, now_us| ledger.send(user, &txs[0], guards, now_us)).await?;
+        }
         Ok(json!(txs[0].txid))
     })
     .await
