@@ -166,6 +166,7 @@ The costs here are summaries, and most have not been measured.
 | 233 | [One stolen late deposit froze the others in its move](233-one-theft-froze-a-whole-move.md) | partly fixed, and the rest in the threat model | A lone move costs the reserve about twice an input. |
 | 234 | [Coins burnt at an aborted ceremony's key failed every audit](234-coins-burnt-at-an-aborted-key.md) | fixed | None. |
 | 235 | [Each opening made a gateway keep a whole sheet](235-openings-kept-whole-sheets.md) | fixed | A proof can be 7 kB longer. |
+| 260 | [The dashboard gave old answers, and answers to other questions](260-the-dashboard-gave-old-and-foreign-answers.md) | fixed | An open look-up makes up to three reads a second. |
 
 ## What the fixes cost together
 
