@@ -11,7 +11,7 @@ Readers had left several faults that lose data, freeze money or answer wrongly. 
 | A command of its own that adds blocks | One more step to forget at night. |
 | **`cut check` adds them** | t custodians run it anyway. No signature covers the blocks, so the id and the approvals stand. |
 
-A member adds blocks only if it holds the very parent of the file's first, and the file is replaced only if the fuller one passes the whole check. So a member on another branch adds nothing, and a member whose records end before the file's begin must wait for one in between.
+A member adds blocks only if it holds the very parent of the file's first, and the file is replaced only if all of the fuller one's blocks lead to the cut. So a member on another branch adds nothing, and a member whose records end before the file's begin must wait for one in between.
 People must still carry the fuller copy to whoever finishes. If they do not, `finish` says so, and the blocks can be added after the cut.
 
 ## A rotten page ([bug 230](bugs/230-a-rotten-page-cost-every-snapshot.md))

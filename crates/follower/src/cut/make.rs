@@ -59,20 +59,22 @@ pub fn write(
 }
 
 /// Adds to a cut's file the earlier blocks that this signer's records hold, and says whether there were any. No signature covers the
-/// blocks, so the cut keeps its id. The file changes only if the fuller one passes its [check](parent).
+/// blocks, so the cut keeps its id. The file changes only if all of the fuller one's blocks lead to the cut.
 pub fn fill(federation: &Federation, data_dir: &Path, path: &Path) -> Result<bool, Error> {
     let (file, records) = (Arc::new(CutFile::open(path)?), Records::at(data_dir));
     let supposed = federation.supposing(&file)?;
-    let Ok((Snapshot { state, .. }, _)) = supposed.replay_beside(file.last_kept(), &records) else {
+    let Ok((parent, _)) = supposed.replay_beside(file.last_kept(), &records) else {
         return Ok(false);
     };
-    if !file.gaps(&state).any(|(volume, last)| records.has(volume, last)) {
+    if !file.gaps(&parent.state).any(|(volume, last)| records.has(volume, last)) {
         return Ok(false);
     }
     let drafts = Drafts::beside(path)?;
-    let fuller = gather(&file, &state, &records, &drafts).and_then(|it| assemble(&file.signed, &it, &drafts));
+    let fuller =
+        gather(&file, &parent.state, &records, &drafts).and_then(|it| assemble(&file.signed, &it, &drafts));
     let fuller = fuller.map_err(|error| Error::file(path, error))?;
-    let is_better = fuller.metadata()?.len() > path.metadata()?.len() && parent(federation, &fuller).is_ok();
+    let is_better = fuller.metadata()?.len() > path.metadata()?.len()
+        && CutFile::open(&fuller).and_then(|fuller| check_blocks(&supposed, &fuller, &parent)).is_ok();
     if is_better { drafts.publish(&fuller).map(|()| true) } else { Ok(false) }
 }
 

@@ -193,6 +193,17 @@ async fn each_member_adds_the_blocks_that_it_holds_until_a_cut_reaches_back_to_g
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cut_that_lacks_both_blocks_and_stops_gets_the_blocks_and_is_refused_for_the_stops() {
+    let log = Log::new(300);
+    log.keep(200..300);
+    let file = log.write_with("draft", &[log.tip.anchor(); 2], log.cut());
+    log.keep(0..300);
+    assert!(cut::fill(&log.site.afresh(), &log.site.path("signer"), &file).unwrap());
+    let refusal = cut::verify(&log.site.afresh(), &file).map(drop);
+    assert!(matches!(refusal, Err(Error::BadCut { bad: BadCut::Stops { count: 2, .. }, .. })), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn records_of_another_branch_add_nothing_to_a_cut() {
     let mut log = Log::new(300);
     log.keep(150..300);
