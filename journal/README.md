@@ -81,3 +81,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. |
 | 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. |
 | 71 | [The hard case](71-the-hard-case.md) | It is correct. A sweep that advances is not stuck, and a long backlog is reviewed seldom. On one host the arithmetic alone rules out 50 s. |
+| 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. |
