@@ -52,3 +52,4 @@ The package's signature verified, and its installed binary founded 5-of-7, repla
 It was built before the message about certificates was mended, and failed the proxy's test at that message.
 
 CI's step `installation` runs the same tests on the binary of `cargo install --git`. They run there alone, since two dozen more nodes would slow the other tests of real processes.
+The step reuses the built dependencies. Its first version reused our own crates too, even stale ones, so it now cleans those out.
