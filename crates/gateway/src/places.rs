@@ -1,4 +1,4 @@
-//! A fixed number of places on the way to the log, and a fair queue for them.
+//! A bounded number of places on the way to the log, and a fair queue for them.
 //!
 //! The accounts that wait are served round robin, one request each. So an account with a thousand requests delays
 //! another by one place, and each of the log's blocks frees many.
@@ -9,7 +9,10 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use federation::{Key, Request, State};
@@ -29,6 +32,8 @@ pub(crate) fn rank(state: &State, request: &Request) -> Rank {
 pub(crate) struct Places {
     /// The most that there may be, whatever the log's budget.
     limit: usize,
+    /// What one account can hold: a quarter, or four if that is more.
+    share: AtomicUsize,
     /// For rank 0, and for the others.
     lines: [Mutex<Line>; 2],
     /// Each account that has a place, or waits for one. Its ranks are kept apart, so that replays of its doubtful
@@ -37,7 +42,7 @@ pub(crate) struct Places {
 }
 
 struct Account {
-    /// A quarter of the places, or four if that is more. So one account alone makes nobody of rank 0 wait.
+    /// While the state has room, one account alone makes nobody of rank 0 wait.
     share: Arc<Semaphore>,
     /// Held by the account's one request that is in the common line.
     first_in_line: tokio::sync::Mutex<()>,
@@ -120,14 +125,18 @@ pub(crate) struct Place<'a> {
 
 impl Places {
     pub fn new(limit: usize) -> Self {
-        let places = Self { limit, lines: Default::default(), accounts: Mutex::default() };
-        places.fit(u64::MAX);
+        let places = Self { limit, share: 0.into(), lines: Default::default(), accounts: Mutex::default() };
+        places.fit(u64::MAX, u64::MAX);
         places
     }
 
-    /// More places than the log can serve in a second would only lengthen the replicas' queues.
-    pub fn fit(&self, log_bytes_per_s: u64) {
-        let capacity = self.limit.min((log_bytes_per_s / REQUEST_BYTES) as usize);
+    /// More places than the log can serve in a second would only lengthen the replicas' queues, and requests beyond
+    /// the state's `room` would only be deferred.
+    pub fn fit(&self, log_bytes_per_s: u64, room: u64) {
+        let all = self.limit.min((log_bytes_per_s / REQUEST_BYTES) as usize);
+        // A busy account keeps its share for long, so that does not follow the room.
+        self.share.store((all / 4).max(4), Relaxed);
+        let capacity = all.min(room as usize);
         for (line, capacity) in self.lines.iter().zip([capacity, capacity.div_ceil(4)]) {
             let mut line = line.lock();
             line.capacity = capacity;
@@ -164,7 +173,7 @@ impl Places {
             let left = accounts.len();
             accounts.reserve(left);
         }
-        let share = Arc::new(Semaphore::new((self.lines[0].lock().capacity / 4).max(4)));
+        let share = Arc::new(Semaphore::new(self.share.load(Relaxed)));
         let account = Arc::new(Account { share, first_in_line: Default::default() });
         accounts.insert(key, Arc::downgrade(&account));
         account
@@ -187,6 +196,20 @@ mod tests {
         let held: Vec<_> = (0..100).filter_map(|_| places.take(account(1), 0).now_or_never()).collect();
         assert_eq!(held.len(), 6);
         assert!(places.take(account(2), 0).now_or_never().is_some());
+    }
+
+    #[test]
+    fn no_more_places_are_given_out_than_the_state_has_room_for() {
+        let places = &Places::new(400);
+        places.fit(u64::MAX, 10);
+        let mut waiting: FuturesUnordered<_> = (0..200).map(|_| places.take(account(1), 0)).collect();
+        let mut held = Vec::new();
+        let counts = [10, 5, 30, 1_000].map(|room| {
+            places.fit(u64::MAX, room);
+            held.extend((0..1_000).filter_map(|_| waiting.next().now_or_never()?));
+            held.len()
+        });
+        assert_eq!(counts, [10, 10, 30, 100]);
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Requests that the account can pay, but the coins cannot.
 
+use std::time::{Duration, Instant};
+
 use anyhow::Result;
 use bitcoin::OutPoint;
 use federation::{Amount, Event};
@@ -133,6 +135,31 @@ async fn a_request_that_the_log_deferred_is_accepted_when_it_is_sent_again() -> 
     bank.devnet.ledger().mining(250).await?;
     assert_eq!(bank.ask(0, &request).await?.sequence.0, accepted);
     bank.close(accepted + 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_awaits_signatures_is_held_by_the_gateway_and_stays_off_the_log() -> Result<()> {
+    let bank = bank_with(2_000, 1_000_000, Options::quick().with("max_backlog_ms", 3_600_000)).await?;
+    // Each is paid in parts, and so needs a turn of its own. Without the ledger, only the first can be signed.
+    let [earlier @ .., request] = [(); 4].map(|()| bank.request(0, 170_000_000));
+    bank.devnet.pause("ledger")?;
+    for request in &earlier {
+        bank.ask(0, request).await?;
+    }
+    let is_deferred = async || {
+        let sent = Instant::now();
+        (verdict(&bank.ask_once(0, &request).await) == "503 awaiting_signatures").then(|| sent.elapsed())
+    };
+    let held = eventually("a deferral", is_deferred).await?;
+    assert!(held >= Duration::from_secs(1), "it was held for {held:?}");
+    bank.recorder.catch_up().await?;
+    let deferred =
+        |(_, event): &(_, Event)| matches!(event, Event::Deferred { request: it, .. } if it.id == request.id);
+    assert!(!bank.recorder.events_after(Default::default()).iter().any(deferred));
+
+    bank.devnet.resume("ledger")?;
+    assert_eq!(bank.ask(0, &request).await?.sequence.0, 3);
+    bank.close(4).await
 }
 
 /// The withdrawal fee is flat, so customers can drain the reserve. Refusals begin while it is still above its floor.
