@@ -28,6 +28,7 @@ pub(crate) const FIRST_FOUNDER: u32 = 1 << 31;
 /// How many changed balances wait outside the pages. Each takes some 8 bytes in every snapshot, and the more there
 /// are, the more of them share the writing of one page.
 pub const MAX_CHANGES: usize = 1 << 19;
+const RECORDS_PER_SLICE: usize = 4;
 
 /// Every account's balance.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,24 +50,30 @@ pub struct Accounts {
 #[derive(Default)]
 struct Opening {
     records: Vec<(Key, Amount)>,
-    /// Where the keys with each first two bytes start. It spares a search its first 16 steps, and their cache misses.
-    starts: Vec<usize>,
+    /// Where each slice of the range of keys starts. A slice has a few records, so a search misses the cache only twice or so.
+    starts: Vec<u32>,
 }
 
 impl Opening {
     fn new(records: Vec<(Key, Amount)>) -> Self {
-        let start = |wanted| records.partition_point(|(key, _)| prefix(key) < wanted);
-        Self { starts: (0..=1 << 16).map(start).collect(), records }
+        let (slices, mut starts) = (records.len().div_ceil(RECORDS_PER_SLICE), Vec::new());
+        for (place, (key, _)) in (0..).zip(&records) {
+            starts.resize(slice_of(key, slices) + 1, place);
+        }
+        starts.resize(slices + 1, records.len() as u32);
+        Self { starts, records }
     }
 
     fn place(&self, account: &Key) -> Option<usize> {
-        let &[start, end] = self.starts.get(prefix(account)..)?.first_chunk()?;
+        let slice = slice_of(account, self.starts.len().checked_sub(1)?);
+        let [start, end] = self.starts[slice..].first_chunk()?.map(|place| place as usize);
         Some(start + self.records[start..end].binary_search_by(|(key, _)| key.cmp(account)).ok()?)
     }
 }
 
-fn prefix(key: &Key) -> usize {
-    u16::from_be_bytes([key.0[0], key.0[1]]).into()
+fn slice_of(key: &Key, slices: usize) -> usize {
+    let prefix = u32::from_be_bytes(*key.0.first_chunk().expect("a key is longer"));
+    ((u64::from(prefix) * slices as u64) >> u32::BITS) as usize
 }
 
 /// Why opening balances cannot be used.

@@ -109,8 +109,9 @@ impl Request {
 
     /// The request as it is signed, and as it stands in a log entry after the hints.
     pub(crate) fn body(&self) -> Vec<u8> {
-        let amounts = [self.amount].into_iter().chain(self.max_fee).flat_map(|it| it.to_sat().to_be_bytes());
-        self.id.as_bytes().iter().copied().chain(amounts).chain(self.script.bytes()).collect()
+        let bytes = |amount: Amount| amount.to_sat().to_be_bytes();
+        let (amount, max_fee) = (bytes(self.amount), self.max_fee.map(bytes));
+        [self.id.as_bytes(), &amount[..], max_fee.as_slice().as_flattened(), self.script.as_bytes()].concat()
     }
 
     pub(crate) fn from_body(account: Key, has_max_fee: bool, body: &[u8]) -> Option<Self> {

@@ -1,6 +1,6 @@
 //! What each event changes in the index.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use federation::{
     Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
@@ -91,15 +91,19 @@ impl<'a> Batch<'a> {
     /// A payout that is planned from decisions in this index goes in a table of its own, without its payments.
     /// A part's amount follows from no decision, so its events stay whole.
     fn store_other(&mut self, event: &Event) -> Stored {
-        let (mut json, mut payments) = (json!(event), 0..0);
+        let (mut event, mut payments) = (event.clone(), 0..0);
         if let Event::Planned { transaction }
         | Event::Broadcast { transaction }
-        | Event::Settled { transaction, .. } = event
+        | Event::Settled { transaction, .. } = &mut event
             && transaction.part.is_none()
             && let Some(first) =
                 transaction.payments.first().filter(|it| it.sequence >= self.head.start.sequence)
         {
             payments = first.sequence.0..first.sequence.0 + transaction.payments.len() as u64;
+            Arc::make_mut(transaction).payments.clear();
+        }
+        let mut json = json!(event);
+        if !payments.is_empty() {
             let mut outline = json["transaction"].take();
             outline["payments"].take();
             if matches!(event, Event::Planned { .. }) {
