@@ -31,6 +31,7 @@ mod problem;
 mod pruner;
 mod replicas;
 mod shared;
+mod signatures;
 mod sponsors;
 mod submit;
 #[cfg(test)]

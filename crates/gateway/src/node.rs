@@ -48,6 +48,7 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
     let waits = Mutex::new(WaitHistory::resume(&view.state, &view.index));
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
+        signatures: Default::default(),
         waiters: Waiters::default(),
         places: Places::new(config.max_in_flight),
         // An append ends with its place, so the places bound what the replicas are sent.

@@ -17,6 +17,7 @@ use crate::{
     present::Present,
     problem::Fault,
     replicas::ReplicaWatch,
+    signatures::Signatures,
     sponsors::SponsorWatch,
     view::View,
     waiters::Waiters,
@@ -30,6 +31,7 @@ const SHED_IS_TOLD_FOR: Duration = Duration::from_secs(10);
 pub(crate) struct Gateway {
     /// The indexer publishes one for each confirmed block.
     pub views: watch::Sender<Arc<View>>,
+    pub signatures: Signatures,
     pub waiters: Waiters,
     pub places: Places,
     pub writer: Writer,
