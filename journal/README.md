@@ -78,6 +78,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. |
 | 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. |
 | 69 | [A queue of full batches](69-a-queue-of-full-batches.md) | A burst waits for its turns and is not deferred. With a leader lost, the log cannot meet 800 ms. |
+| 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. |
 | 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. |
 | 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. |
 | 71 | [The hard case](71-the-hard-case.md) | It is correct. A sweep that advances is not stuck, and a long backlog is reviewed seldom. On one host the arithmetic alone rules out 50 s. |
