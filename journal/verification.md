@@ -956,3 +956,28 @@ The same reader changed these tests, which nobody else has checked yet.
 | `the_log_is_cut_before_the_old_committee_is_relieved` | The wait for whole records, which was judged weaker, is gone |
 | the helpers that cut, in `confirmation/cuts.rs` and the devnet | Members' checks add their blocks before a cut is installed, as in the runbook |
 | `a_held_deposit_hides_no_more_of_its_moves_frozen_coins_…` | 64 earlier deposits make its two share a move, as they did before bug 233's fix. Its assertions are the same |
+
+## Bugs 206 and 230 to 235, the log's rare failures, and locks
+
+One who wrote none of these read them.
+
+| Changed test | Verdict |
+|---|---|
+| `known_bug_206_…`, now two tests | Stricter. They keep the refusal, and demand service and an audit after it |
+| `the_log_is_cut_before_the_old_committee_is_relieved` | As strict as it first was, but **it could fail again.** Its first cut has too few stops on purpose, and no check added blocks to such a cut. With a gap, it was then refused for its blocks. A check now adds them whatever the stops are, and `a_cut_that_lacks_both_blocks_and_stops_…` failed before that. Nobody else has read this fix |
+| the helpers that cut | As strict. They do what the runbook asks, and one test still installs a cut that nobody has filled |
+| `a_held_deposit_hides_no_more_…` | As strict. It still asserts that its two deposits share a move |
+| an audit's epochs in `cluster`, in `3d089be4` | As strict. Every audit must pass, and only a change of the gateway's own list repeats one |
+| the outside client's last wait, in `359d8c13` | As strict. It waits for more, within the same 150 blocks, and no check has changed |
+| the follower's tests, in `00b541d6` and `e27b454b` | As strict. They wait for a snapshot that exists, and keep their assertions |
+
+| Change | Verdict |
+|---|---|
+| blocks without a certificate, in `26984610` | Sound. The store is acknowledged only up to the log's durable height. What is held back is at most the store's blocks after its last certificate |
+| locks in the production crates | A search for each guard and each `watch` borrow, and a reading of what is taken under them, found no further cycle |
+
+These runs were of development builds.
+
+- The three tests of the upgrade from rules 2 passed, and so did CI's simulator sets for `heirs` and `hostile-ledger`, and seven of those with leavers. The planted bugs were not played.
+- A cut was staged in which two members had only the first volume that the drafter lacked, and one only the second. With no snapshot to replay from, no member could add any, and it was refused. With `cut check --config`, as in the runbook, two checks filled it, and service and the audit passed.
+- Two tries to stage the gap in the cut before the relief came to nothing. With the new signers' folders emptied while only two old ones ran, the ceremony did not end, in two runs. We suppose that they waited for a quorum, as restored signers must. With only their snapshots deleted, they filled their gaps before the replicas were lost.
