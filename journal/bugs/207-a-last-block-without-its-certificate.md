@@ -1,10 +1,16 @@
 # 207. A last block without its certificate kept a replica from voting
 
-**Fixed where another replica has the certificate.** `after_each_power_cut_payouts_resume_without_one_replica` hung once in CI, and in 2 of about 50 runs on a busy host.
+**Fixed.** `after_each_power_cut_payouts_resume_without_one_replica` hung once in CI, and in 2 of about 50 runs on a busy host.
 
 **Cause.** A power cut can leave a replica with its last block but not that block's certificate. It compared the members' anchors with its newest *certified* block, and so waited for them.
 They saw that it had every block, and gave it nothing. With another replica missing, the log stood still for good.
 
-**Fix.** The last block counts once anyone has shown its certificate, from which the engine then starts. In 66 runs none failed, and four took that path. No test stages it at will, and nobody else has read the fix.
+**First fix.** The last block counts once anyone has shown its certificate, from which the engine then starts. In 66 runs none failed, and four took that path.
+A second reader found that sound, but not enough: if every running replica lacks the certificate, none can serve the block to its own follower.
+That is no freak. The engine writes a block and its certificate to two files, all replicas do so at the same moment, and after a restart it delivers a block that it finds alone.
 
-**Left, by reading.** If every running replica lacks that certificate, none can serve the block to its own follower, so they still wait for the missing replica. Members should be able to hand over a certificate alone.
+**Second fix.** A block of the engine's enters the log only once the engine has a certificate that covers it. Until then the replica plainly lacks the block, so members hand it over with their certificate. No new message is needed.
+
+**Test.** `a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets_them_from_a_signer` hangs with the first fix alone.
+
+**Left, by reading.** A replica's own reader appends a block and then its certified child, and a flush can fall between the two. The first fix covers that, unless the power cut catches every running replica so.

@@ -143,7 +143,10 @@ The costs here are summaries, and most have not been measured.
 | 189 | [A late member did not end the wait for a dead replica](189-a-late-member-did-not-end-the-wait.md) | fixed | None. |
 | 205 | [`status` failed while the log stood still](205-no-status-while-the-log-stood-still.md) | fixed | None. |
 | 206 | [A cut took its blocks from one signer](206-a-cut-takes-its-blocks-from-one-signer.md) | fixed | Each member's check adds the blocks that it holds. |
-| 207 | [A last block without its certificate](207-a-last-block-without-its-certificate.md) | partly fixed | It counts once anyone has shown the certificate. |
+| 207 | [A last block without its certificate](207-a-last-block-without-its-certificate.md) | fixed | None. |
+| 209 | [With long timeouts, one failed call kept two replicas apart](209-a-failed-call-kept-replicas-apart.md) | fixed | None. |
+| 210 | [A follower could deadlock](210-a-follower-could-deadlock.md) | fixed | None. |
+| 211 | [A repeated entry could wait for a thousand views](211-a-repeated-entry-could-wait-for-minutes.md) | fixed | One more enquiry for an append that is a second late. |
 | 154 | [A stopped replica let go of its folder early](154-a-stopped-replica-let-go-of-its-folder-early.md) | fixed | The engine holds the lock until its threads have ended. |
 | 145 | [A restarted gateway repeated an unconfirmed decision](145-an-unconfirmed-decision-was-repeated.md) | fixed | One more read of the index for a repeated request. |
 | 160 | [A late deposit was released before a retired key's sweep had seasoned](160-released-before-a-sweep-had-seasoned.md) | fixed | Such a deposit waits `seasoning_blocks` longer. |
