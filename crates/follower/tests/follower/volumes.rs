@@ -360,6 +360,8 @@ async fn after_the_founder() -> (Site, Spare, Arc<State>) {
     let b2 = Spare::start(&site, "b2");
     let state = site.move_to(&[&b2]).await;
     b2.has_copied(&site, &state).await;
+    // Till then it reads volume 0, and would show a forger the true certificate, which keeps that from starting another past.
+    b2.await_readiness(true).await;
     stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
     fs::write(site.path(MIRRORS), &b2.card.client_address).unwrap();
     (site, b2, state)
