@@ -18,7 +18,7 @@ pub fn read<T, const N: usize>(
     let text = text.with_context(|| format!("cannot read {}", path.display()))?;
     let lines = text.lines().map(str::trim).zip(1..);
     let (lines, numbers): (Vec<_>, Vec<u64>) =
-        lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).unzip();
+        lines.filter(|(line, _)| !line.is_empty() && !is_comment(line)).unzip();
     let delimiter = lines.first().and_then(|line| line.bytes().find(|byte| b",;\t".contains(byte)));
     let table = lines.join("\n");
     let mut reader = csv::ReaderBuilder::new();
@@ -41,7 +41,8 @@ pub fn read<T, const N: usize>(
                 || row.is_err() && !record.as_slice().contains(|it: char| it.is_ascii_digit());
             if number == numbers[0] && (names_a_column || is_only_words()) {
                 let heading = record.as_slice().to_lowercase();
-                ensure!(!heading.contains("btc"), "the heading says BTC, but amounts must be whole satoshis");
+                let names_coins = ["btc", "bitcoin"].iter().any(|unit| heading.contains(unit));
+                ensure!(!names_coins, "the heading says BTC, but amounts must be whole satoshis");
                 return Ok(None);
             }
             row.map(Some)
@@ -49,6 +50,16 @@ pub fn read<T, const N: usize>(
         rows.extend(row().with_context(|| format!("{}, line {number}", path.display()))?);
     }
     Ok(rows)
+}
+
+/// A row whose first cell is a spreadsheet's error, such as `#N/A,500` or `#REF!,500`, is no comment.
+fn is_comment(line: &str) -> bool {
+    let Some(text) = line.strip_prefix('#') else { return false };
+    let (cell, rest) = text.split_once([',', ';', '\t']).unwrap_or_default();
+    let is_error = cell.len() < 16
+        && cell.contains(char::is_uppercase)
+        && !cell.contains(|it: char| it.is_lowercase() || it == ' ');
+    !(is_error && rest.contains(|it: char| it.is_ascii_digit()))
 }
 
 /// A field that holds satoshis.
@@ -94,12 +105,20 @@ mod tests {
             "a1,5\nb2,7".as_bytes(),
             "\u{feff}a1,5\r\nb2,7\r\n".as_bytes(),
             b"a1,5\rb2,7\r",
+            b"#NAME,AMOUNT\na1,5\n#c3,9\n# TODO, 2027\n#\nb2,7",
             b"# Z\xfcrich; \"first\n\nName,Amount (sat)\n a1 , 5 \n\nb2,7\n",
             b"\"a1\",\"5\"\n\"b2\", \"7\"\n",
             b"name;amount;\na1;5;\nb2;7;\n;;\n",
             &wide,
         ] {
             assert_eq!(rows(saved), Ok(vec![("a1".into(), 5), ("b2".into(), 7)]), "{saved:?}");
+        }
+    }
+
+    #[test]
+    fn a_row_that_starts_with_a_spreadsheets_error_reaches_the_parser() {
+        for cell in ["#N/A", "#REF!", "#DIV/0!", "#NAME?", "#NV"] {
+            assert_eq!(rows(format!("{cell},5\nb2,7")), Ok(vec![(cell.into(), 5), ("b2".into(), 7)]));
         }
     }
 
@@ -112,6 +131,7 @@ mod tests {
             ("a1,five\nb2,7", "line 1: an amount"),
             ("a1,5\nname,amount", "line 2: an amount"),
             ("name,Amount (BTC)\na1,5", "the heading says BTC"),
+            ("name,bitcoins\na1,5", "the heading says BTC"),
             ("a1,5\n\"b2,7\nc3,9", "line 2: a quotation mark"),
             ("PK\x03\x04\0\0", "save it as CSV"),
         ] {
