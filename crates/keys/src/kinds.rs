@@ -7,7 +7,7 @@ use rand::{RngCore, rngs::OsRng};
 use threshold::Secret;
 
 use crate::file::decrypt;
-use crate::sealing::{Contents, work_factor_of};
+use crate::sealing::Contents;
 use crate::{Error, KeyFile, Passphrase, Problem, RawSecret, disk};
 
 /// A signer's keys. With the log they give its shares, which are never stored.
@@ -30,10 +30,9 @@ impl SignerKeys {
     pub fn add_encryption_key(path: impl AsRef<Path>, passphrase: &Passphrase) -> Result<Self, Error> {
         let add = |sealed: &[u8]| {
             let mut keys: Self = decrypt(sealed, passphrase)?;
-            let work = work_factor_of(sealed).ok_or(Problem::Damaged)?;
             keys.encryption.push(Secret::generate(&mut OsRng));
             let contents = Contents { kind: Self::KIND.into(), secrets: keys.to_secrets() };
-            Ok((contents.seal(passphrase, work), keys))
+            Ok((contents.seal_like(sealed, passphrase)?, keys))
         };
         disk::update(path.as_ref(), add).map_err(|problem| problem.with(path.as_ref()))
     }

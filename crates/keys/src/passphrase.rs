@@ -176,6 +176,7 @@ impl Passphrase {
 mod tests {
     use super::*;
     use crate::sealing::{Contents, WorkFactor};
+    use crate::{KeyFile, SignerKeys};
 
     const TYPED: &str = "gr\u{fc}ne \u{c4}pfel, 1947";
     const DECOMPOSED: &str = "gru\u{308}ne A\u{308}pfel, 1947";
@@ -201,6 +202,16 @@ mod tests {
             assert!(matches!(other, Err(Problem::WrongPassphrase)));
         }
         assert!(matches!(Passphrase::first_line(b"\xff\xfea\0"), Err(Problem::NotUtf8)));
+    }
+
+    #[test]
+    fn a_new_encryption_key_leaves_a_file_under_the_same_bytes() {
+        let (folder, spaced) = (tempfile::tempdir().unwrap(), Passphrase::new(format!("{TYPED} ")));
+        let file = folder.path().join("signer.key");
+        let old = Contents { kind: SignerKeys::KIND.into(), secrets: SignerKeys::generate().to_secrets() };
+        disk::create(&file, &old.seal_exactly(&spaced, WorkFactor::DEVNET)).unwrap();
+        SignerKeys::add_encryption_key(&file, &spaced).unwrap();
+        assert_eq!(Contents::unseal_exactly(&disk::read(&file).unwrap(), &spaced).unwrap().secrets.len(), 3);
     }
 
     #[test]

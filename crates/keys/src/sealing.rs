@@ -37,6 +37,17 @@ pub(crate) struct Contents {
 
 impl Contents {
     pub(crate) fn seal(&self, passphrase: &Passphrase, work: WorkFactor) -> Vec<u8> {
+        self.seal_exactly(&passphrase.plain(), work)
+    }
+
+    /// Seals these contents under the very bytes that open `old`, which an earlier release may still have to open.
+    pub(crate) fn seal_like(&self, old: &[u8], passphrase: &Passphrase) -> Result<Vec<u8>, Problem> {
+        let spelling = passphrase.spellings().into_iter().find(|it| Self::unseal_exactly(old, it).is_ok());
+        let work = work_factor_of(old).ok_or(Problem::Damaged)?;
+        Ok(self.seal_exactly(&spelling.ok_or(Problem::WrongPassphrase)?, work))
+    }
+
+    pub(crate) fn seal_exactly(&self, passphrase: &Passphrase, work: WorkFactor) -> Vec<u8> {
         let heading = format!("{FORMAT}{}\n", self.kind);
         // Sized once: a buffer that grows leaves copies behind.
         let mut text = Zeroizing::new(vec![b'\n'; heading.len() + 65 * self.secrets.len()]);
@@ -45,7 +56,7 @@ impl Contents {
         for (secret, line) in self.secrets.iter().zip(rest.chunks_mut(65)) {
             hex::encode_to_slice(secret.as_slice(), &mut line[..64]).expect("32 bytes are 64 digits");
         }
-        let mut recipient = age::scrypt::Recipient::new(passphrase.plain().0);
+        let mut recipient = age::scrypt::Recipient::new(passphrase.0.clone());
         recipient.set_work_factor(work.0);
         age::encrypt(&recipient, &text).expect("encrypting into memory cannot fail")
     }
@@ -55,7 +66,7 @@ impl Contents {
         tries.find(|it| !matches!(it, Err(Problem::WrongPassphrase))).unwrap_or(Err(Problem::WrongPassphrase))
     }
 
-    fn unseal_exactly(sealed: &[u8], passphrase: &Passphrase) -> Result<Self, Problem> {
+    pub(crate) fn unseal_exactly(sealed: &[u8], passphrase: &Passphrase) -> Result<Self, Problem> {
         let mut identity = age::scrypt::Identity::new(passphrase.0.clone());
         identity.set_max_work_factor(*WorkFactor::RANGE.end());
         let decryptor = age::Decryptor::new_buffered(sealed).map_err(|_| Problem::Damaged)?;
