@@ -981,3 +981,25 @@ These runs were of development builds.
 - The three tests of the upgrade from rules 2 passed, and so did CI's simulator sets for `heirs` and `hostile-ledger`, and seven of those with leavers. The planted bugs were not played.
 - A cut was staged in which two members had only the first volume that the drafter lacked, and one only the second. With no snapshot to replay from, no member could add any, and it was refused. With `cut check --config`, as in the runbook, two checks filled it, and service and the audit passed.
 - Two tries to stage the gap in the cut before the relief came to nothing. With the new signers' folders emptied while only two old ones ran, the ceremony did not end, in two runs. We suppose that they waited for a quorum, as restored signers must. With only their snapshots deleted, they filled their gaps before the replicas were lost.
+
+## Setting up, the faults from the field, and the dashboard
+
+One who wrote none of these read them. The field's scripts for unfit and busy ledger nodes, TLS, messages, balances, passphrases and addresses all passed. A cookie file and a password with `/#?@` worked in an audit.
+Of 60 ways to save a file of balances, 22 were read rightly and 38 refused. Nine key files of the release, seven of them under odd passphrases, all opened.
+
+| Find | Outcome |
+|---|---|
+| A row such as `#N/A,700000` passed for a comment, so an opening balance was left out without a word. Amounts under the heading "bitcoin" were taken as satoshis | Fixed |
+| Adding an encryption key sealed the release's key file anew under the plain passphrase. `custody-rules-2` cannot open such a file if the passphrase file has a stray space | Fixed: the file keeps its bytes. A new file still needs the plain form there |
+| A genesis file that has gained CRLF or a byte order mark is called "another genesis file", with no cause | Left. It is refused |
+| A title, an empty row or `sep=;` above a heading is refused, mostly as a mistyped account | Left |
+
+The verdict was polled on a 3-of-4 devnet, under up to 40 requests a second. It left `healthy` 3 s after two signers or two replicas were paused, and 1.2 s after every ledger node began to answer 503. That last one became critical after 10 s.
+With one signer paused it said `healthy` and a margin of 1 for all 14 s, since `presence_ms` is 15 s.
+
+| Change in `lab/gateway-checks`, judged by reading | Verdict |
+|---|---|
+| The rotation is shown from saved answers | As strict. The answers are real, and the assertions the same. The live page must still reach the end without an error, and `on_call.py` watches a live handover |
+| The mocked halt is gone | Stricter: a real halt has the same two assertions. The address's return is no longer asserted after a halt |
+| Reads wait for the present | As strict about what they return. A passing 503 used to fail them, though the API allows it |
+| The fuzzers run beside the new scenes | As strict: they keep their own devnet, seeds and checks |
