@@ -40,8 +40,8 @@ A signer's follower also keeps its records locked until its last snapshot is wri
 | | Before: passed, failed | After |
 |---|---|---|
 | the test with blocks 20 s apart | 89, 1 | 90, 0 |
-| `bulletin`, 8 threads | 2, 1, starved. Two more were ended early, each after a wait for 300 blocks had run out | 3, 0 |
-| `bulletin` on two cores | not run | 5, 0 |
+| `bulletin`, 8 threads | 2, 1, starved. Two more were ended early, each after a wait for 300 blocks had run out | 4, 0 |
+| `bulletin` on two cores | not run | 6, 0 |
 | `bulletin` with pauses | not run | 3, 1: pauses of 800 ms kept a flood from sending its GiB in time |
 | `follower` | 4, 0 | 8, 0 |
 | `follower` with pauses | 3, 3 | 20, 2: the last two races above, before their fixes |
