@@ -131,6 +131,14 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
 /// Fails unless the file has this id.
 pub(crate) fn read(file: &Path, id: Option<Digest>) -> anyhow::Result<federation::Genesis> {
     let (genesis, name) = (files::read_genesis(file)?, file.display());
-    ensure!(id.is_none_or(|id| id == genesis.id), "{name} is another genesis file: its id is {}", genesis.id);
-    Ok(genesis)
+    let Some(id) = id.filter(|id| *id != genesis.id) else { return Ok(genesis) };
+    let text = std::fs::read_to_string(file)?.replace(['\u{feff}', '\r'], "");
+    ensure!(
+        federation::Genesis::parse(&text).is_ok_and(|plain| plain.id == id),
+        "{name} is another genesis file: its id is {}",
+        genesis.id
+    );
+    anyhow::bail!(
+        "{name} has gained Windows line endings or a byte order mark, which change its id: copy it again byte for byte, or run dos2unix on it"
+    )
 }

@@ -7,7 +7,7 @@ use federation::Amount;
 
 /// Parses each row of a file with these columns.
 ///
-/// Blank lines, `#` comments and a heading are skipped.
+/// Blank lines, `#` comments and the headings above the first row are skipped.
 /// Fields may be quoted, and parted by commas, semicolons or tabs.
 pub fn read<T, const N: usize>(
     path: &Path,
@@ -19,7 +19,7 @@ pub fn read<T, const N: usize>(
     let lines = text.lines().map(str::trim).zip(1..);
     let (lines, numbers): (Vec<_>, Vec<u64>) =
         lines.filter(|(line, _)| !line.is_empty() && !is_comment(line)).unzip();
-    let delimiter = lines.first().and_then(|line| line.bytes().find(|byte| b",;\t".contains(byte)));
+    let delimiter = lines.last().and_then(|line| line.bytes().find(|byte| b",;\t".contains(byte)));
     let table = lines.join("\n");
     let mut reader = csv::ReaderBuilder::new();
     reader.has_headers(false).flexible(true).trim(csv::Trim::All).delimiter(delimiter.unwrap_or(b','));
@@ -39,7 +39,7 @@ pub fn read<T, const N: usize>(
             let row = fields.try_into().ok().with_context(miscounted).and_then(&parse);
             let is_only_words =
                 || row.is_err() && !record.as_slice().contains(|it: char| it.is_ascii_digit());
-            if number == numbers[0] && (names_a_column || is_only_words()) {
+            if rows.is_empty() && (names_a_column || is_only_words()) {
                 let heading = record.as_slice().to_lowercase();
                 let names_coins = ["btc", "bitcoin"].iter().any(|unit| heading.contains(unit));
                 ensure!(!names_coins, "the heading says BTC, but amounts must be whole satoshis");
@@ -109,6 +109,7 @@ mod tests {
             b"# Z\xfcrich; \"first\n\nName,Amount (sat)\n a1 , 5 \n\nb2,7\n",
             b"\"a1\",\"5\"\n\"b2\", \"7\"\n",
             b"name;amount;\na1;5;\nb2;7;\n;;\n",
+            b"sep=;\nBalances, final\n;\nname;amount\na1;5\nb2;7\n",
             &wide,
         ] {
             assert_eq!(rows(saved), Ok(vec![("a1".into(), 5), ("b2".into(), 7)]), "{saved:?}");

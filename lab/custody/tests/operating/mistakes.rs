@@ -73,6 +73,8 @@ async fn a_node_that_is_started_wrongly_says_why_and_changes_nothing() {
     }
     alice.assert_fails("custody motion new abort --genesis other.toml", "wrong genesis file").await;
     alice.assert_fails("custody genesis check other.toml --id $ID", "another genesis file").await;
+    let mailed = r"sed 's/$/\r/' genesis.toml > mailed; custody genesis check mailed --id $ID";
+    alice.assert_fails(mailed, "Windows line endings").await;
 
     ROLES.into_iter().for_each(|role| alice.start(role));
     founders.operators[1].hot.kill("signer").await;
