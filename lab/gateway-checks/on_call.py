@@ -187,6 +187,7 @@ def a_withdrawal_follows_a_deep_reorganisation(watcher: Watcher, devnet: Devnet)
     watcher.sees("#found", "orphaned.*It is unpaid")
     devnet.ledger("sim_fee_market", *CALM)
     watcher.sees("#found .pill", "settled")
+    watcher.sees("#address", "bcrt1")
 
 
 def a_proposal_is_no_handover(watcher: Watcher, devnet: Devnet) -> None:
