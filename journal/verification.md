@@ -1003,3 +1003,27 @@ With one signer paused it said `healthy` and a margin of 1 for all 14 s, since `
 | The mocked halt is gone | Stricter: a real halt has the same two assertions. The address's return is no longer asserted after a halt |
 | Reads wait for the present | As strict about what they return. A passing 503 used to fail them, though the API allows it |
 | The fuzzers run beside the new scenes | As strict: they keep their own devnet, seeds and checks |
+
+## Shedding, the queue of payouts, sweeps that advance, and the benchmark
+
+One who wrote none of these read them, and ran nothing.
+
+| Changed test | Verdict |
+|---|---|
+| `no_more_than_twelve_full_payouts_…` | As strict. The count is exact, and the last request is still deferred |
+| the outside client's clause `turns` | As strict for the new rule. It checks both bounds, and that the same block accepted the next request |
+| M17 in `lab/promises` | As strict. It counts the gateways' answers with the log's deferrals |
+| `after_the_founder`, in `23e1ddf5` | As strict. It waits for one more condition |
+| the outside client's `limited` and `stopped`, and the history checker's brake | Unchanged, but **they see less.** They judge only deferrals on the log, and no 503 that a gateway gives by itself. The author's run of `amended` had 204 checks of `limited` and 39 such refusals, so by estimate 35 or more were deferrals. Tampering needs one |
+| the benchmark | As hard, and it checks as much. In a long sweep its fault comes sooner. Its ledger is quicker, so a comparison with older runs includes that |
+
+| Change | Verdict |
+|---|---|
+| shedding, in `667cc5fe` | It gives only 503, and the log still hears of lacking coins and of the limit. But one account's share is 2,500 places, and the window holds 967 to 4,838. So one account can hold them all, and only the round robin protects the others. The documents now say so |
+| signatures in batches, in `13be1d8a` | Sound. They go through the followers' own check, and a caller that hangs up strands nobody |
+| twelve unsigned payouts, in `24f1ebd8` | Sound. Stand-bys' waves run for the whole queue at once, so a lying lead costs them once |
+| sweeps that advance, in `ffd5c198` | Stand-bys still sign a missing part. But one that pays enough, and that only miners lack, is not announced again and raises no `transaction_stuck` while others are mined. Deposits can prolong that through the grace window. `CustodyTransactionUnsettled` still fires after four hours |
+| polls and reviews, in `77622ffe` and `194dbc97` | Sound. A key's proof needs no poll, and a member that may not sign still asks for one |
+| the ledger's shared lock, in `1408e673` | Sound. Rows are queued under the lock. A repeat that another overtakes gets that one's time |
+| filling a cut, in `21549551` | Sound. The blocks get the same check as before, and the whole check follows |
+| waiting for the snapshot's thread, in `00b541d6` | Sound. A restart in the same process waits for at most two snapshots, and that thread waits for no lock of the records |
