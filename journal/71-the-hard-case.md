@@ -4,7 +4,7 @@
 
 `custody bench handover --signers 100 --network providers --coins 500000 --depositors 10000000 --burst 1000 --fault lose-provider`
 
-Each figure is one run on 32 vCPUs without IFMA, with frame pointers and `perf record -a` at 19 Hz. "The wait" is the p99 in the worst 5 s.
+Each figure is one run on 32 vCPUs without IFMA. Unless it says otherwise, it had frame pointers and `perf record -a` at 19 Hz. "The wait" is the p99 in the worst 5 s.
 
 ## Five faults of the benchmark
 
@@ -38,7 +38,7 @@ Seconds of processor time for each 100,000 coins, by thread, for all 103 signers
 
 - **A sweep is not late while it advances.** Eight blocks' worth are planned ahead, so any sweep that is slower than the ledger had all its parts stuck before they were signed. Now no part is late while another lies in an unsettled block.
   One that pays too little is listed as before. Holding only the signatures back, as [entry 64's patch](64-waits.md#late-reshapes-built-and-left-out) does, would have left the lists.
-  Whoever keeps paying the old address can keep a sweep advancing, but only for the grace window.
+  Whoever keeps paying the old address can keep a sweep advancing, but only for the grace window. Until then a part that pays enough, and that miners lack, is neither announced again nor shown as stuck.
 - **A coordinator asks for a poll only for its next three sweeps.** Reports confirm the others long before their turn.
 - **A backlog is reviewed after a millisecond for each flight,** between 50 and 500 ms. A routine look in the mempool is for 200 reshapes and not 1,000.
 - **The stand-in ledger shares its lock** between reads and repeated submissions, and one thread writes its record. A hundred signers submit each payout, and on a busy host they had waited 200 to 340 ms for their verdicts.
@@ -57,15 +57,28 @@ These were timed together. Each has its own row above, and that is all we know o
 All were correct, and refused nothing. They still had the limit of two unsigned turns. In the hard case only the bursts waited over 860 ms: the slowest request came with the loss, and was deferred for 1,436 of its 1,733 ms.
 The loss wasted 5% of the signatures.
 
+These are at `854e0414`, with the longer queue of turns, and without `perf` or frame pointers. They too were correct, and refused nothing.
+
+| Options | Seed | Wait, ms | Median | Sweep, s | Handover, s | Signers, s |
+|---|---|---|---|---|---|---|
+| the hard case, losing the east and a leader of the log | 7103 | 1,449 | 721 | 84.2 | 98 | 2,031 |
+| the same with 40,000 coins and 2 million depositors, losing another leader | 6415 | 1,316 | 674 | 12.5 | 25 | 320 |
+| none | 6903 | 155 | 79 | 4.2 | 28 | 188 |
+
+Without its leader the log made 3.7 blocks a second, and every 4 s had a wait of about 1,050 ms. Fewer blocks cost the signers less, which may be why that sweep was faster, but eight sweeps a block then barely kept them supplied.
+The slowest request, at 1,856 ms, came as the provider returned, when the log stood still for a second.
+
+**Reading the history still took 101 s,** and 25 with 40,000 coins. We did not find out why. The statements are the suspect: they are read from one gateway after another, and page by page.
+
 ## The roofline
 
 | Limit on 488,559 coins | Sweep, s |
 |---|---|
 | The ledger: 17,400 inputs a block | 28 |
-| The log: eight sweeps in each of 8.7 blocks a second | 43 |
+| The log: eight sweeps in each of 8.7 blocks a second | 43, or 100 without a leader throughout |
 | The arithmetic on all 32 vCPUs | 38 |
 | That, beside the 10 vCPUs that this federation and its relays use at rest | **56** |
-| Measured | 103 |
+| Measured | 103 and 84 |
 
 **Entry 64's 26 s were too few.** A signature takes 1.64 ms alone, and 2.4 when all vCPUs are busy, probably because they are pairs that share a core. So this host cannot reach 50 s with this arithmetic.
 Of its 32 vCPUs the arithmetic had 12, the signers' other threads 9.6, the relays 2.2 and the other nodes 3.3. The sweep's rests left 4.3 idle for payouts.
