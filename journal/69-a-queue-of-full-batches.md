@@ -24,6 +24,8 @@ If an old committee dies in a rush, custodians may have to pass 13 payouts, wher
 | The queue, and earlier second sessions | 1,337 | 761 | 1,127 | 0 | 639 | 1,154 | 1,037 |
 | That, with three turns, the log's timeouts at 200 and 600 ms, slow answers forgotten after 3 s, and the idle class | 1,554 | 689 | 1,002 | 0 | 577 | 848 | 882 |
 
+What landed, at `854e0414`, has the queue and [entry 71](71-the-hard-case.md)'s changes, and no earlier sessions. That case then waited **1,316 ms**, with a median of 674 and no deferral. The default case waited 155 ms, at 30 vB (seed 6903).
+
 With the queue alone, `--steady 10 --rate 8000` had a p99 of 468 ms and no retry.
 
 ## What is left, and the floor
