@@ -86,3 +86,7 @@ Seven signers had taken 200,000 withdrawals from a million depositors, at 8,000 
 
 A read waits for the next round of the members' poll, which comes every 25 ms. The worst gap is a new request's proof, which waits for its sheet to close: 5 s, or 80 for an expiry on an idle log. Each sheet costs every member a report, so we left both.
 Requests that gateways shed no longer keep the log from going idle, so the proof of their expiry can now take those 80 s too. We did not touch the stall at the end of a volume.
+
+## One account's share
+
+A second reader found that an account kept a quarter of the widest window, and so could hold all of a narrow one. Each request now takes a part of its account's share that follows the window as it arrives. The runs above lack that.

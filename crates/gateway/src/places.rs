@@ -29,10 +29,13 @@ pub(crate) fn rank(state: &State, request: &Request) -> Rank {
     if state.would_accept(request) { state.accounts().refusals(&request.account) } else { Rank::MAX }
 }
 
+/// A request takes more of its account's share while places are few.
+const WHOLE_SHARE: usize = 1 << 28;
+
 pub(crate) struct Places {
     /// The most that there may be, whatever the log's budget.
     limit: usize,
-    /// What one account can hold: a quarter, or four if that is more.
+    /// How many places one account can hold now: a quarter, or four if that is more.
     share: AtomicUsize,
     /// For rank 0, and for the others.
     lines: [Mutex<Line>; 2],
@@ -42,7 +45,7 @@ pub(crate) struct Places {
 }
 
 struct Account {
-    /// While the state has room, one account alone makes nobody of rank 0 wait.
+    /// [`WHOLE_SHARE`] permits. So one account alone makes nobody of rank 0 wait.
     share: Arc<Semaphore>,
     /// Held by the account's one request that is in the common line.
     first_in_line: tokio::sync::Mutex<()>,
@@ -133,10 +136,8 @@ impl Places {
     /// More places than the log can serve in a second would only lengthen the replicas' queues, and requests beyond
     /// the state's `room` would only be deferred.
     pub fn fit(&self, log_bytes_per_s: u64, room: u64) {
-        let all = self.limit.min((log_bytes_per_s / REQUEST_BYTES) as usize);
-        // A busy account keeps its share for long, so that does not follow the room.
-        self.share.store((all / 4).max(4), Relaxed);
-        let capacity = all.min(room as usize);
+        let capacity = self.limit.min((log_bytes_per_s / REQUEST_BYTES).min(room) as usize);
+        self.share.store((capacity / 4).clamp(4, WHOLE_SHARE), Relaxed);
         for (line, capacity) in self.lines.iter().zip([capacity, capacity.div_ceil(4)]) {
             let mut line = line.lock();
             line.capacity = capacity;
@@ -150,7 +151,8 @@ impl Places {
         // Each of its others counts as refused already. Or one refusal would buy any number of places.
         let others = Arc::strong_count(&account) as Rank - 1;
         let rank = if rank == 0 { 0 } else { rank.saturating_add(others) };
-        let share = Arc::clone(&account.share).acquire_owned().await.expect("it is never closed");
+        let part = (WHOLE_SHARE / self.share.load(Relaxed)) as u32;
+        let share = Arc::clone(&account.share).acquire_many_owned(part).await.expect("it is never closed");
         let first_in_line = account.first_in_line.lock().await;
         let ticket = Ticket::served(&self.lines[usize::from(rank > 0)], rank).await;
         drop(first_in_line);
@@ -173,7 +175,7 @@ impl Places {
             let left = accounts.len();
             accounts.reserve(left);
         }
-        let share = Arc::new(Semaphore::new(self.share.load(Relaxed)));
+        let share = Arc::new(Semaphore::new(WHOLE_SHARE));
         let account = Arc::new(Account { share, first_in_line: Default::default() });
         accounts.insert(key, Arc::downgrade(&account));
         account
@@ -202,14 +204,25 @@ mod tests {
     fn no_more_places_are_given_out_than_the_state_has_room_for() {
         let places = &Places::new(400);
         places.fit(u64::MAX, 10);
-        let mut waiting: FuturesUnordered<_> = (0..200).map(|_| places.take(account(1), 0)).collect();
+        let mut waiting: FuturesUnordered<_> = (0..200).map(|it| places.take(account(it), 0)).collect();
         let mut held = Vec::new();
         let counts = [10, 5, 30, 1_000].map(|room| {
             places.fit(u64::MAX, room);
             held.extend((0..1_000).filter_map(|_| waiting.next().now_or_never()?));
             held.len()
         });
-        assert_eq!(counts, [10, 10, 30, 100]);
+        assert_eq!(counts, [10, 10, 30, 200]);
+    }
+
+    #[test]
+    fn a_busy_accounts_share_follows_the_room() {
+        let places = Places::new(400);
+        let _keeps_it_busy = places.take(account(1), 0).now_or_never();
+        let further = [1_000, 40, 1_000].map(|room| {
+            places.fit(u64::MAX, room);
+            Vec::from_iter((0..400).filter_map(|_| places.take(account(1), 0).now_or_never())).len()
+        });
+        assert_eq!(further, [99, 9, 99]);
     }
 
     #[test]
