@@ -20,11 +20,14 @@ pub(super) struct Rest {
     awake_until: Instant,
     /// When the last block was proposed or seen, and its height.
     last_block: Option<(Instant, u64)>,
+    /// When the final log last grew, and to which height.
+    grown: (Instant, u64),
 }
 
 impl Default for Rest {
     fn default() -> Self {
-        Self { awake_until: Instant::now() + AWAKE_FOR, last_block: None }
+        let now = Instant::now();
+        Self { awake_until: now + AWAKE_FOR, last_block: None, grown: (now, 0) }
     }
 }
 
@@ -36,6 +39,20 @@ impl Rest {
     /// Keeps the usual pace for a while.
     pub fn wake(&mut self) {
         self.awake_until = Instant::now() + AWAKE_FOR;
+    }
+
+    /// Replicas that are awake give up on a resting leader, whose block then stays short of final. Those that rest see that
+    /// block, and the others only that the log is overdue. Both must wake now, or they would take turns to rest for ever.
+    fn wake_on_disagreement(&mut self, height: u64, interval: Duration, view_timeout: Duration) {
+        let now = Instant::now();
+        if height != self.grown.1 {
+            self.grown = (now, height);
+        }
+        let is_short = self.last_block.is_some_and(|(at, seen)| height < seen && now > at + view_timeout);
+        let is_overdue = now < self.awake_until && now > self.grown.0 + interval + view_timeout;
+        if is_short || is_overdue {
+            self.wake();
+        }
     }
 }
 
@@ -61,11 +78,8 @@ pub(super) async fn stop_the_clocks(node: &Node, clock: &Mutex<SlowClock>) -> In
         let (height, interval) = (node.log.height(), interval.unwrap_or_default());
         {
             let mut rest = lock(&node.rest);
-            let (last, last_height) = rest.last_block.unwrap_or((now, 0));
-            // Replicas that disagree on resting can leave a block short of final.
-            if height < last_height && now > last + view_timeout {
-                rest.wake();
-            }
+            rest.wake_on_disagreement(height, interval, view_timeout);
+            let last = rest.last_block.map_or(now, |(at, _)| at);
             if !has_work && now >= rest.awake_until && now + pace >= last + idle {
                 stopped_until = (now + round_trip).min(last + interval);
             }
@@ -76,5 +90,39 @@ pub(super) async fn stop_the_clocks(node: &Node, clock: &Mutex<SlowClock>) -> In
             lock(&node.status.pulse).rest(pace);
         }
         sleep(pace).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_secs(1);
+    const VIEW_TIMEOUT: Duration = Duration::from_millis(300);
+
+    #[tokio::test(start_paused = true)]
+    async fn replicas_that_disagree_on_resting_wake_together_and_so_rest_together() {
+        let mut all = [Rest::default(), Rest::default()];
+        advance(2 * AWAKE_FOR).await;
+        all[0].wake();
+        all.iter_mut().for_each(|rest| rest.wake_on_disagreement(1, INTERVAL, VIEW_TIMEOUT));
+        advance(INTERVAL).await;
+        all[1].saw_block(2);
+        advance(2 * VIEW_TIMEOUT).await;
+        all.iter_mut().for_each(|rest| rest.wake_on_disagreement(1, INTERVAL, VIEW_TIMEOUT));
+        assert_eq!(all.map(|rest| rest.awake_until), [Instant::now() + AWAKE_FOR; 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_replica_that_is_awake_alone_joins_a_log_that_rests_without_it() {
+        let mut rest = Rest::default();
+        for height in 1..10 {
+            rest.wake_on_disagreement(height, INTERVAL, VIEW_TIMEOUT);
+            advance(INTERVAL + VIEW_TIMEOUT / 2).await;
+            rest.wake_on_disagreement(height, INTERVAL, VIEW_TIMEOUT);
+        }
+        assert!(rest.awake_until < Instant::now());
     }
 }
