@@ -163,6 +163,8 @@ The costs here are summaries, and most have not been measured.
 | 181 | [The archive failed its audit after a cut](181-the-archive-failed-its-audit-after-a-cut.md) | fixed | None. |
 | 193 | [Requests that lacked coins had the reserve spent in a spike](193-a-lack-of-coins-spent-the-reserve.md) | fixed | With a thin reserve, a withdrawal that needs many merges waits for lower fees. |
 | 200 | [In an idle federation, a vanished committee looked present for five minutes](200-a-vanished-committee-looked-present.md) | fixed | Members report at the usual pace while an old key has free coins. |
+| 220 | [Replicas took turns to rest, for ever](220-replicas-took-turns-to-rest.md) | fixed | None. |
+| 221 | [An answered request counted twice against the backlog](221-an-answered-request-counted-twice.md) | fixed | An answer waits for one more task. |
 | 230 | [A rotten page cost a node every snapshot](230-a-rotten-page-cost-every-snapshot.md) | fixed | They are kept until the page can be had. |
 | 231 | [An export did not say which of its blocks were confirmed](231-an-export-did-not-say-what-was-confirmed.md) | fixed | An export takes up to 13 s longer. |
 | 232 | [Payouts could spend a retired key's sweep before it had seasoned](232-payouts-spent-an-unseasoned-sweep.md) | fixed | That money waits for `seasoning_blocks`. |
