@@ -1027,3 +1027,5 @@ One who wrote none of these read them, and ran nothing.
 | the ledger's shared lock, in `1408e673` | Sound. Rows are queued under the lock. A repeat that another overtakes gets that one's time |
 | filling a cut, in `21549551` | Sound. The blocks get the same check as before, and the whole check follows |
 | waiting for the snapshot's thread, in `00b541d6` | Sound. A restart in the same process waits for at most two snapshots, and that thread waits for no lock of the records |
+
+A second reader of the fixes of bugs 220 and 221 found no fault. Only a replica that is already awake stays so for an overdue log, and only until the log grows. Passing a request on ends with the same news that its answer waits for.
