@@ -62,11 +62,13 @@ These are at `854e0414`, with the longer queue of turns, and without `perf` or f
 | Options | Seed | Wait, ms | Median | Sweep, s | Handover, s | Signers, s |
 |---|---|---|---|---|---|---|
 | the hard case, losing the east and a leader of the log | 7103 | 1,449 | 721 | 84.2 | 98 | 2,031 |
-| the same with 40,000 coins and 2 million depositors, losing another leader | 6415 | 1,316 | 674 | 12.5 | 25 | 320 |
+| a million coins and 20 million depositors, losing the other leader, at `b352e730` | 7106 | 1,421 | 696 | 180.0 | 194 | 4,186 |
+| the same with 40,000 coins and 2 million depositors | 6415 | 1,316 | 674 | 12.5 | 25 | 320 |
 | none | 6903 | 155 | 79 | 4.2 | 28 | 188 |
 
 Without its leader the log made 3.7 blocks a second, and every 4 s had a wait of about 1,050 ms. Fewer blocks cost the signers less, which may be why that sweep was faster, but eight sweeps a block then barely kept them supplied.
-The slowest request, at 1,856 ms, came as the provider returned, when the log stood still for a second.
+With a million coins the sweep was twice as long and the waits the same. A signer had up to 1,093 MiB, and under 2 of the host's 128 GiB stayed available.
+The hard case's slowest request, at 1,856 ms, came as the provider returned, when the log stood still for a second.
 
 **Reading the history still took 101 s,** and 25 with 40,000 coins. We did not find out why. The statements are the suspect: they are read from one gateway after another, and page by page.
 
