@@ -4,10 +4,10 @@
 //! the flights that its member sees in trouble, and a flight is **stuck** while most members list it. The lists are
 //! empty while all is well.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::reports::{MAX_STUCK, Observation, Stuck};
-use crate::{Epoch, Purpose, State, vault::Flight};
+use crate::{Purpose, State, vault::Flight};
 
 /// What pays enough is mined within this many blocks, unless something is wrong.
 pub const MAX_BLOCKS_TO_MINE: u64 = 3;
@@ -34,22 +34,25 @@ impl State {
     /// What a member reports as stuck, in order of number, given what its ledger node shows. It passes over all flights.
     pub fn stuck_flights(&self, seen: &Observation, sight: impl Fn(&Flight) -> Sighting) -> Vec<Stuck> {
         let market = seen.fee_rate.unwrap_or(self.market_fee_rate()).min(self.params.max_fee_rate);
-        let (mut listed, mut advancing) = (Vec::new(), BTreeMap::new());
-        let mut advances =
-            |epoch| *advancing.entry(epoch).or_insert_with(|| self.does_sweep_advance(epoch, &sight));
+        // The keys of which an earlier sweep lies in an unsettled block. Later ones then only wait for their turn to be signed
+        // or mined. To call them late would put their signatures on the log, for every node to verify, and slow them further.
+        let (mut listed, mut advancing) = (Vec::new(), BTreeSet::new());
         for flight in self.vault.flights() {
             let planned = &flight.planned;
             let (is_payout, is_underpaid) = (planned.is_payout(), planned.fee < market.of(planned.vbytes));
             // A handover's reshapes take up to this many blocks more, since they queue behind one another.
             let queue = if is_payout { 0 } else { self.params.confirmation_depth + 2 };
             let blocks = seen.tip.since(planned.planned_tip);
-            let is_late =
-                blocks > MAX_BLOCKS_TO_MINE + queue && !(is_in_sweep(flight) && advances(planned.signer));
+            let is_queued = is_in_sweep(flight) && advancing.contains(&planned.signer);
+            let is_late = blocks > MAX_BLOCKS_TO_MINE + queue && !is_queued;
             if !is_payout && !is_underpaid && !is_late {
                 continue;
             }
             let missing = match sight(flight) {
-                Sighting::Mined => continue,
+                Sighting::Mined => {
+                    advancing.extend(is_in_sweep(flight).then_some(planned.signer));
+                    continue;
+                }
                 Sighting::Pooled => false,
                 Sighting::Missing => true,
                 Sighting::Unknown if !self.is_stuck(flight) => continue,
@@ -74,13 +77,6 @@ impl State {
         let mut stuck: Vec<Stuck> = listed.into_iter().take(MAX_STUCK).map(|(_, stuck)| stuck).collect();
         stuck.sort_by_key(|stuck| stuck.number);
         stuck
-    }
-
-    /// Whether an unsettled block holds a part of this key's sweep. The other parts then only wait for their turn to be signed
-    /// or mined. To call them late would put their signatures on the log, for every node to verify, and slow the sweep further.
-    fn does_sweep_advance(&self, epoch: Epoch, sight: impl Fn(&Flight) -> Sighting) -> bool {
-        let mut parts = self.vault.flights().filter(|it| it.planned.signer == epoch && is_in_sweep(it));
-        parts.any(|flight| sight(flight) == Sighting::Mined)
     }
 
     /// The stuck flights that a sponsor should raise now: payouts and their undone ancestors, oldest first, and then the

@@ -233,7 +233,7 @@ fn the_log_takes_a_sweeps_signatures_only_once_it_is_stuck() {
 }
 
 #[test]
-fn a_sweep_that_pays_enough_is_late_only_when_its_other_parts_have_stopped_being_mined() {
+fn a_sweep_that_pays_enough_is_late_only_when_its_earlier_parts_have_stopped_being_mined() {
     let mut world = World::funded(Params { pool_coins: 1_000, ..Params::default() }, &[BTC; 1_000]);
     world.rotate(4..8);
     let (state, parts) = (&world.state, world.state.vault().flights().count());
@@ -249,6 +249,12 @@ fn a_sweep_that_pays_enough_is_late_only_when_its_other_parts_have_stopped_being
     assert_eq!(listed(Sighting::Mined, 50), parts - 1);
     assert_eq!(listed(Sighting::Unknown, 1), parts - 1);
     assert_eq!(listed(Sighting::Pooled, 1), parts);
+    // Anyone can bring about later parts, by paying the old key, so those excuse no earlier one.
+    let seen = Observation { tip: world.tip() + 100, fee_rate: Some(FeeRate::per_vb(1)) };
+    let overtaken = state.stuck_flights(&seen, |it| {
+        if it.planned.number == first { Sighting::Pooled } else { Sighting::Mined }
+    });
+    assert_eq!(overtaken.len(), 1);
 }
 
 #[test]
