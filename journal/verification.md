@@ -1029,3 +1029,38 @@ One who wrote none of these read them, and ran nothing.
 | waiting for the snapshot's thread, in `00b541d6` | Sound. A restart in the same process waits for at most two snapshots, and that thread waits for no lock of the records |
 
 A second reader of the fixes of bugs 220 and 221 found no fault. Only a replica that is already awake stays so for an overdue log, and only until the log grows. Passing a request on ends with the same news that its answer waits for.
+
+## The promises after shedding and the queue of payouts
+
+One who wrote none of the code brought the list up to date. A26, A27, C9, F12, H16, M23 and R13 are new, and P1 to P5 and U1 to U3 keep their words.
+Three rows now promise less, as their designs say: H15 (an aborted key is forfeited with no vote), R10 (a sweep that advances raises no alarm) and A22 (below).
+
+| Judge | Change |
+|---|---|
+| M17 | None. As changed in `667cc5fe`, it keeps its bound. But it dates a 503 by the gateway's block, so a lagging gateway could hide a wait. A26 now holds that lag to 5 s |
+| M18 | **It had come to see less,** since gateways keep `paused` off the log: `cut` had one such deferral, and 1,062 such answers. It now judges the answers too |
+| M14 | Stricter. Besides two unsigned turns, `awaiting_signatures` needs parts or a queue that could be full |
+| A26, R13 | New: a gateway's other deferrals, and its verdict, which each gateway is now asked for up to twice a second |
+
+These five noticed their falsifications in the record of `storm`. `M14 turns` did not at first, because its made-up event had no request, which M14 now reads. It has one now.
+
+The six runs shared 24 cores, with a build of `230e802c`. **That lacks `85ebdb9f` and the fixes of bugs 220 and 221,** so this is no check of the last code. Each was run once and exited with 0, and none was void. The recorder was at most 0.4 s late.
+
+| Profile, seed | Promises that held | Broken | Requests | Longest wait | Longest stall of the log | Payouts resumed after the power cut in |
+|---|---|---|---|---|---|---|
+| `storm` 2041 | 80 | none | 2,239 | 21.1 s | 6.6 s | |
+| `market` 2042 | 80 | none | 2,426 | 15.6 s | 3.9 s | |
+| `amnesia` 2043 | 81 | none | 3,983 | 15.6 s | 15.2 s | |
+| `cut` 2044, `--seconds 1` | 83 | none | 2,253 | 15.1 s | 4.3 s | 2.7 s |
+| `heirs` 2045, `--seconds 1` | 82 | none | 4,105 | 6.7 s | 3.3 s | 2.4 s |
+| `disks` 2046, `--seconds 1` | 81 | none | 2,286 | 5.1 s | 2.7 s | 3.1 s |
+
+Together they gave evidence for 85 promises. F6 had none, and the check does not judge the other 56. Some of that evidence is thin:
+
+- No request met `awaiting_signatures`, so the queue's bounds were not tried.
+- In the four records that we searched, no newcomer was ever `limited`, so M17 saw only acceptances.
+- None of the ten checks of a cut reported blocks as lacking afterwards, and no gap was staged.
+- Of 8,394 verdicts, 0 said `healthy`. This load nearly always has an alarm raised, such as `deposits_held`.
+
+`85ebdb9f` is sound, by reading. The parts add up to the share, and a request that gives up returns its part. Its changed test is as strict about the room, and the new one takes over the share.
+But a request's part is fixed when it comes. So after the places shrink, one account can hold more than a quarter for up to 4.5 s: 1.5 in the line, and 3 in a place.

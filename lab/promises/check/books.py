@@ -1,4 +1,4 @@
-"""Clients who open numbered addresses, and who read addresses, statements, searches and descriptors while nodes fail."""
+"""Clients who open numbered addresses, and who read addresses, statements, searches, descriptors and verdicts while nodes fail."""
 
 import asyncio
 import random
@@ -65,6 +65,16 @@ class Books:
             if numbered := [each["deposit"] for each in recent if each["deposit"].get("number")]:
                 txid = self.rng.choice(numbered)["outpoint"][:64]
                 self.net.record("search", txid=txid, **await self.get(f"/v1/search?q={txid}"))
+
+    async def read_verdicts(self, gateway: str) -> None:
+        while True:
+            await asyncio.sleep(0.5)
+            row = await self.net.fetch(self.net.gateways[gateway] + "/v1/overview")
+            if row["status"] == 200:
+                shown = {key: row["body"][key] for key in ("position", "caught_up", "health", "alarms")}
+                self.net.record("verdict", gateway=gateway, sent=row["sent"], received=row["received"], **shown)
+            elif row["status"]:
+                self.net.record("no_verdict", gateway=gateway, **row)
 
     async def ask_again(self, gateways: Sequence[str]) -> None:
         for request in self.sent:
