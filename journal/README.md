@@ -83,5 +83,6 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. |
 | 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. |
 | 71 | [The hard case](71-the-hard-case.md) | It is correct. A sweep that advances is not stuck, and a long backlog is reviewed seldom. On one host the arithmetic alone rules out 50 s. |
+| 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. That is a patch, and not in yet. |
 | 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. |
 | 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. |
