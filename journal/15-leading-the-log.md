@@ -101,7 +101,7 @@ a block once one entry had been first in its queue for a second.
 - A standing leader needs the whole budget, so each of two leaders had a bucket for all of it, and a change of leader overdraws the links. A shared bucket [lost earlier](14-log-flow-control.md).
 
 **Early proposals get about half of that gain, and detect nothing.** A leader proposes 50 ms after it has seen the block before, without waiting for the votes on it. Blocks are then about 92 ms apart.
-With a large MTU the worst 5 s were [437, 491, 464 and 453 ms](../docs/performance.md#a-machine-for-each-node), on a budget fifteen times smaller than the one that had given 474 to 496.
+With a large MTU the worst 5 s were [437, 491, 464 and 453 ms](77-earlier-series.md#a-machine-for-each-node), on a budget fifteen times smaller than the one that had given 474 to 496.
 
 A leader that proposes early trusts the one before it. A liar that shows its block only to the next leader makes that one build on a block that will fail, and so could spoil every honest block. We therefore
 propose early only when no view has failed for 64 views. A liar can turn the gain off, and can spoil one block in 64 views. The test in `networks.rs` plays that attack, and without the rule the log stopped.

@@ -78,7 +78,7 @@ against 380.
 
 The worst 5 s grew 1.6 to 1.7 times, and the flooders got 1.7 to 1.9 million calls through. Waits rose only in the first few seconds of the
 sweep. All the flooders' calls came from the benchmark's machine, in the east. The base of the ratio is mostly the regions' delays, so the
-same 300 ms or so would miss the target on one site, which we did not run. [At `fe0fad2`](../docs/performance.md#a-machine-for-each-node) the flooded sweep takes 7.3 to 8.8 s, about twice as long as without.
+same 300 ms or so would miss the target on one site, which we did not run. [At `fe0fad2`](77-earlier-series.md#a-machine-for-each-node) the flooded sweep takes 7.3 to 8.8 s, about twice as long as without.
 
 ## What failed
 

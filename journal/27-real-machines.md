@@ -53,7 +53,7 @@ to 179 s at the second, on other machines. None used more than 143 MiB. In the f
 three runs one of its tunnels was down.
 
 These runs led to most of the later work on speed, whose own runs on 74 machines are in
-[the log's entry](15-leading-the-log.md#on-74-machines) and in [docs/performance.md](../docs/performance.md#a-machine-for-each-node).
+[the log's entry](15-leading-the-log.md#on-74-machines) and in [a later one](77-earlier-series.md#a-machine-for-each-node).
 
 - About 290 ms of a wait in regions passed before the request was in a block. So we changed [who leads the log](15-leading-the-log.md), and
   [who leads payouts](19-coordinating-payouts.md).

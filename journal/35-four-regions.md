@@ -5,7 +5,7 @@
 Our earlier runs across regions had two flaws. Those without a cap used a devnet's budget of 8 MB a second, where `genesis assemble` derives 531 kB for its default of 100 Mbit/s. And all had an MTU of 60,000 bytes,
 which hides what small packets cost. On the real budget and an MTU of 1,500 bytes, the worst 5 s p99 was 571 ms against a target of 480.
 
-We ran about 60 handovers on [machines like the earlier ones](27-real-machines.md#the-machines). [docs/performance.md](../docs/performance.md#a-machine-for-each-node) lists those of the final code. To see where the time goes, we ran eleven signers with
+We ran about 60 handovers on [machines like the earlier ones](27-real-machines.md#the-machines). [A later entry](77-earlier-series.md#a-machine-for-each-node) lists those of the final code. To see where the time goes, we ran eleven signers with
 `CUSTODY_LOG=info,signer=trace`, which logs when each payout is planned, signed and submitted. We set those times against its block's timestamp, and sampled the machines' traffic and TCP retransmissions.
 
 The one change that came of it is that [the log's leaders propose early](15-leading-the-log.md#again-on-the-byte-budget). A slow wait at rest is now about 410 ms:

@@ -38,7 +38,7 @@ Seconds of processor time for each 100,000 coins, by thread, for all 103 signers
 
 - **A sweep is not late while it advances.** Eight blocks' worth are planned ahead, so any sweep that is slower than the ledger had all its parts stuck before they were signed. Now no part is late while another lies in an unsettled block.
   One that pays too little is listed as before. Holding only the signatures back, as [entry 64's patch](64-waits.md#late-reshapes-built-and-left-out) does, would have left the lists.
-  A second reader found that whoever kept paying the old address could hide a stuck part for the whole grace window. So now only earlier parts count. The runs here and in entry 77 lack that. Until then a part that pays enough, and that miners lack, is neither announced again nor shown as stuck.
+  A second reader found that whoever kept paying the old address could hide a stuck part for the whole grace window. So now only earlier parts count. The runs here lack that. Until then a part that pays enough, and that miners lack, is neither announced again nor shown as stuck.
 - **A coordinator asks for a poll only for its next three sweeps.** Reports confirm the others long before their turn.
 - **A backlog is reviewed after a millisecond for each flight,** between 50 and 500 ms. A routine look in the mempool is for 200 reshapes and not 1,000.
 - **The stand-in ledger shares its lock** between reads and repeated submissions, and one thread writes its record. A hundred signers submit each payout, and on a busy host they had waited 200 to 340 ms for their verdicts.

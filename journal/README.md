@@ -86,3 +86,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. That is a patch, and not in yet. |
 | 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. |
 | 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. |
+| 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. |

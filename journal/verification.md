@@ -465,8 +465,8 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `737b0e5` | `hostile` with relays that need no lookup for a neutral node, and make one for all links that wait | With 2 s added to each lookup, the old relays stopped the log in the same way, and the new ones did not. Without that delay, all 73 clauses and their tamperings passed |
 | `71b9805` | A second reader read the longer mark and the audit's check of a parent | Both are sound, but `lab/gateway-checks` and one line of the protocol still had the old mark (mended in `05b2d87`) |
 | `737b0e5` | The second checker's mended relays, and the cases that its older clauses gained for amendments, transfers and releases, read by a second reader | As strict as before. The relays cut the same links, and the new cases arise in none of the older profiles |
-| `d9ec6fa` | 15 runs of `custody bench handover`, in turn with 10 of `7ebe2eb` and 3 of `0d1fd4a`, and seeds 1 to 3 of the greedy profile with their controls, on 32 idle vCPUs without IFMA | All kept every promise, and nothing was refused. Overhead, 128 signers, the log's bytes and the waits among greedy parties [**miss** their targets](../docs/performance.md#on-one-host-without-ifma) |
-| `71b9805`, `bc88275` | Six more handovers with a machine for each node in four regions: at 100 and 20 Mbit/s, and on slow disks | No promise was broken, and nothing was refused. One of three at 20 Mbit/s, and the newer code on slow disks, [**missed** their targets](../docs/performance.md#a-machine-for-each-node) |
+| `d9ec6fa` | 15 runs of `custody bench handover`, in turn with 10 of `7ebe2eb` and 3 of `0d1fd4a`, and seeds 1 to 3 of the greedy profile with their controls, on 32 idle vCPUs without IFMA | All kept every promise, and nothing was refused. Overhead, 128 signers, the log's bytes and the waits among greedy parties [**miss** their targets](77-earlier-series.md#on-one-host-without-ifma) |
+| `71b9805`, `bc88275` | Six more handovers with a machine for each node in four regions: at 100 and 20 Mbit/s, and on slow disks | No promise was broken, and nothing was refused. One of three at 20 Mbit/s, and the newer code on slow disks, [**missed** their targets](77-earlier-series.md#a-machine-for-each-node) |
 | `737b0e5` | `.ci/run`, whole, with dependencies already built | All passed, in 26 minutes |
 | `d894cfd` | [The check of promises](../lab/promises/check/README.md), `storm`, seed 101, by a reader who had not written the code. This and the next three ran on four vCPUs of a busy host, with their data in memory | **Broke** U1 (40 of 5,579 reads; bug 18) and B14 (3 of 5 activations; bug 9) |
 | `d894cfd` | The same, `market`, seed 102 | **Broke** U1 (bug 18), B14 (bug 9), and M12 and M14: the reserve fell to −0.28 BTC, and requests were refused as `reserve_low` (bug 10). M9 had no evidence |
