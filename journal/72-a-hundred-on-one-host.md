@@ -53,13 +53,14 @@ No queue formed in the three runs in which the sweep gave way. Members learn of 
 ## The patch
 
 **The sweep gives way,** under two limits that the trial lacked. It may stop only for twice as long as it has rested, and 300 ms at a time. So it never does on an idle host, and rests and stops together are at most nine times its work.
-And it stops only if a quorum is within 60 ms. Across providers some payout is nearly always unsigned, and waits for the network.
+And it stops only if a quorum is within 60 ms. Across providers, we expect, some payout is nearly always unsigned, and waits for the network.
 
 **Commitments are evaluated by affine additions.** In the ceremony's second, followers used 10.1 vCPUs, against 2.4 at rest, and the ceremony's jobs 5.2. Checking shares against commitments was 47% of those jobs, and deriving the key 16% of the followers.
+By itself this took a member's key generation from 43.2, 43.0 and 46.2 ms of processor time to 40.1, 39.2 and 41.6. Those are runs in turn of `bench signing --signers 100`, in a test build on a busy host. We had expected a third, and not 9%.
 
 Neither changes a decision of the duties or the state, so the simulator's seeds, 84413 among them, run as before.
 
-**The patch itself has not been timed,** nor have 64 or 128 signers. The table shows only the trial's simpler rule, and the affine additions' gain is unmeasured.
+**No handover has been timed with the patch itself,** and none here had 64 or 128 signers. The table shows only the trial's simpler rule, and only one run has that alone.
 
 ## The roofline
 
@@ -71,6 +72,7 @@ Neither changes a decision of the duties or the state, so the simulator's seeds,
 
 It passes both runs of clippy, the tests of `threshold` (less those of timing), `federation`, `duties` and `seeds`, and its own five. `custody chaos --signers 5 --replace 1 --seed 7210` kept every promise through 32 faults, though we did not record whether its sweeps ever gave way.
 
+- Three whole runs in turn with [the unchanged code](77-earlier-series.md), for 64, 100 and 128 signers. The trials' switches `gate,affine` turn it on.
 - The whole of CI, a second reader, and a check of the promises by someone who did not write it.
 - [Bug 35](bugs/35-starved-handover.md)'s case, and a handover at 8,000 requests a second. In both a sweep may now be slower.
 - A run across providers, to see that nothing changes there.
