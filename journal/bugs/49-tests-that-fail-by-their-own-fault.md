@@ -11,6 +11,7 @@
 | Test | Cause | Now |
 |---|---|---|
 | the fuzz target `state_machine` | It mined a child whose parent was lost | Parents come first |
+| the fuzz target `snapshots` | The fuzzer sees comparisons, and copied the right checksum into a new anchor, which was then rightly believed. That failed a run of CI | What is believed must stand in the input with its true checksum, as the target works it out |
 | the dashboard's check | An address can spell "null" | Addresses are taken out first |
 | `each_replica_is_rolled_back_in_turn` | It copied a folder before all the replica's threads had stopped | A pause waits for them |
 | `a_leader_gets_no_more_than_its_share…` | On a slow host all the liar's blocks are overfull, so its attack never took place | A less greedy liar then plays too, under the same bound |

@@ -22,12 +22,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (name, bytes) = Snapshot { state: Arc::new(world.state.clone()), hash: [1; 32] }.encode();
         seeds.extend([tagged(0, encode(&(name.position, bytes))), tagged(1, name.to_string())]);
     }
-    let slot = |anchor: Anchor| {
-        let mut slot = [&anchor.position.0.to_be_bytes()[..], &anchor.hash].concat();
-        slot.extend(Sha256::digest(&slot));
-        slot.resize(4096, 0);
-        slot
-    };
     let batches = ANCHORS.map(|anchor| Batch::encode(&[record()], Some(anchor)));
     seeds.extend([
         tagged(2, ANCHORS.map(slot).concat()),
@@ -35,6 +29,22 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tagged(4, &batches[0][32..]),
     ]);
     seeds
+}
+
+fn slot(anchor: Anchor) -> Vec<u8> {
+    let mut slot = [&anchor.position.0.to_be_bytes()[..], &anchor.hash].concat();
+    slot.extend(Sha256::digest(&slot));
+    slot.resize(4096, 0);
+    slot
+}
+
+/// Whether these bytes begin with the checksum of some that follow. The fuzzer sees comparisons, so it can copy a checksum in.
+fn has_its_checksum(bytes: &[u8]) -> bool {
+    let ((checksum, rest), mut hash) = (bytes.split_at(32), Sha256::new());
+    rest.iter().any(|byte| {
+        hash.update([*byte]);
+        hash.clone().finalize()[..] == *checksum
+    })
 }
 
 /// Block 1, which is empty and has no certificate.
@@ -51,12 +61,17 @@ pub fn run(input: &[u8]) {
             let folder = tempfile::tempdir_in(scratch()).unwrap();
             fs::write(folder.path().join("anchor"), bytes).unwrap();
             let found = anchor::inherited(folder.path()).unwrap();
-            assert!(found.is_none_or(|anchor| ANCHORS.contains(&anchor)), "a damaged anchor was believed");
+            let is_whole = |anchor| bytes.chunks(4096).any(|it| it.starts_with(&slot(anchor)[..72]));
+            assert!(found.is_none_or(is_whole), "a damaged anchor was believed");
         }
         [3, bytes @ ..] => {
+            let mut rest = bytes;
             for batch in Batch::all(bytes) {
-                let is_known = batch.anchor.is_some_and(|anchor| ANCHORS.contains(&anchor));
-                assert!(is_known && batch.records() == [record()], "a damaged batch was believed");
+                let whole = Batch::encode(&batch.records(), batch.anchor);
+                let Some(after) = rest.strip_prefix(&whole[..]) else {
+                    return assert!(has_its_checksum(rest), "a damaged batch was believed");
+                };
+                rest = after;
             }
         }
         // With a checksum that fits, to reach the decoder behind it.
