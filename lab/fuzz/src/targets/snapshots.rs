@@ -23,6 +23,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         seeds.extend([tagged(0, encode(&(name.position, bytes))), tagged(1, name.to_string())]);
     }
     let batches = ANCHORS.map(|anchor| Batch::encode(&[record()], Some(anchor)));
+    for (bytes, anchor) in batches.iter().zip(ANCHORS) {
+        let read = Batch::all(bytes).next().unwrap();
+        assert!(read.anchor == Some(anchor) && read.records() == [record()], "a batch was misread");
+    }
     seeds.extend([
         tagged(2, ANCHORS.map(slot).concat()),
         tagged(3, batches.concat()),
@@ -38,13 +42,9 @@ fn slot(anchor: Anchor) -> Vec<u8> {
     slot
 }
 
-/// Whether these bytes begin with the checksum of some that follow. The fuzzer sees comparisons, so it can copy a checksum in.
-fn has_its_checksum(bytes: &[u8]) -> bool {
-    let ((checksum, rest), mut hash) = (bytes.split_at(32), Sha256::new());
-    rest.iter().any(|byte| {
-        hash.update([*byte]);
-        hash.clone().finalize()[..] == *checksum
-    })
+/// Whether these bytes end with some that follow their checksum. The fuzzer sees comparisons, so it can copy a checksum in.
+fn ends_with_a_whole_batch(bytes: &[u8]) -> bool {
+    (32..bytes.len()).rev().any(|at| bytes[..at].ends_with(&Sha256::digest(&bytes[at..])))
 }
 
 /// Block 1, which is empty and has no certificate.
@@ -65,13 +65,13 @@ pub fn run(input: &[u8]) {
             assert!(found.is_none_or(is_whole), "a damaged anchor was believed");
         }
         [3, bytes @ ..] => {
-            let mut rest = bytes;
             for batch in Batch::all(bytes) {
-                let whole = Batch::encode(&batch.records(), batch.anchor);
-                let Some(after) = rest.strip_prefix(&whole[..]) else {
-                    return assert!(has_its_checksum(rest), "a damaged batch was believed");
-                };
-                rest = after;
+                let is_known = batch.anchor.is_some_and(|anchor| ANCHORS.contains(&anchor));
+                let is_ours = is_known && batch.records() == [record()];
+                assert!(
+                    is_ours || ends_with_a_whole_batch(&bytes[..batch.end]),
+                    "a damaged batch was believed"
+                );
             }
         }
         // With a checksum that fits, to reach the decoder behind it.
