@@ -79,6 +79,7 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 66 | [Rare failures of the log](66-rare-failures-of-the-log.md) | Random pauses of single threads found a deadlock that plain repeats had missed. |
 | 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. |
 | 69 | [A queue of full batches](69-a-queue-of-full-batches.md) | A burst waits for its turns and is not deferred. With a leader lost, the log cannot meet 800 ms. |
+| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. The log can stand still for seconds when a provider is lost. |
 | 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. |
 | 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. |
 | 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. |
