@@ -1064,3 +1064,5 @@ Together they gave evidence for 85 promises. F6 had none, and the check does not
 
 `85ebdb9f` is sound, by reading. The parts add up to the share, and a request that gives up returns its part. Its changed test is as strict about the room, and the new one takes over the share.
 But a request's part is fixed when it comes. So after the places shrink, one account can hold more than a quarter for up to 4.5 s: 1.5 in the line, and 3 in a place.
+
+A second reader agreed that the fuzz target `snapshots` was wrong, and found its new check of anchors sound. Our first new check of batches forgot that rotten ones are stepped over: it failed falsely, and the reader also found it weaker. The second judges each batch by its own bytes, and has had no second reader.
