@@ -1,6 +1,6 @@
 # 72. A hundred signers on one host
 
-**[The patch](72-giving-way.patch) is not in yet.** What it still needs is at the end.
+The patch that this entry ends with has since gone in. Entry 80 has its runs.
 
 ## The problem
 

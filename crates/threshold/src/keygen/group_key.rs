@@ -1,6 +1,5 @@
 //! The public outcome of a ceremony, which anyone can derive from the counted dealings.
 
-use k256::elliptic_curve::BatchNormalize;
 use k256::{ProjectivePoint, Scalar};
 use secp256k1::{PublicKey, XOnlyPublicKey, schnorr};
 use serde::{Deserialize, Serialize};
@@ -72,15 +71,16 @@ impl GroupKey {
         let finite = |point| Point::from_affine(point).ok_or(DeriveError::Degenerate);
 
         let internal = (sum.constant_term() + offset).to_affine();
-        let images = sum.images().take(context.encryption_keys.len());
-        let images: Vec<_> = images.map(|image| image + offset).collect();
-        let images = ProjectivePoint::batch_normalize(images.as_slice());
+        let images = sum.images(&internal, context.encryption_keys.len());
         Ok(Self {
             threshold: context.threshold,
             transcript_hash: transcript.hash,
             internal: finite(&internal)?,
             output: TweakedKey::taproot(finite(&internal)?).ok_or(DeriveError::Degenerate)?,
-            verification_shares: images.iter().map(|image| Ok(finite(image)?.0)).collect::<Result<_, _>>()?,
+            verification_shares: images
+                .iter()
+                .map(|image| Ok(image.ok_or(DeriveError::Degenerate)?.0))
+                .collect::<Result<_, _>>()?,
         })
     }
 

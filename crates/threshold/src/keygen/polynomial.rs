@@ -1,13 +1,15 @@
 //! A dealer's secret polynomial, and Feldman's commitments to it. Coefficients run from the constant term up.
 
+use eightfold::affine::Finite;
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 use rand::{CryptoRng, RngCore};
 
 use super::Context;
 use crate::MemberIndex;
-use crate::arithmetic::{arithmetic, horner, times_small};
+use crate::arithmetic::{arithmetic, horner};
 use crate::curve::{Point, SecretScalar, random_bytes};
 use crate::hash::Hasher;
+use crate::multiscalar::{polynomials, to_points};
 
 pub(super) struct Polynomial(pub Vec<SecretScalar>);
 
@@ -83,23 +85,10 @@ impl PublicPolynomial {
         horner(member.abscissa(), self.0.iter().copied())
     }
 
-    /// Every member's image, in order. It takes the polynomial's forward differences at 0, by Horner's rule over the
-    /// binomials C(x, k), and from there each image costs only additions.
-    pub fn images(&self) -> impl Iterator<Item = ProjectivePoint> + use<> {
-        let mut differences = vec![ProjectivePoint::IDENTITY; self.0.len().max(1)];
-        for (degree, coefficient) in self.0.iter().rev().enumerate() {
-            // x C(x, k) = k C(x, k) + (k + 1) C(x, k + 1)
-            for k in (1..=degree).rev() {
-                differences[k] = times_small(differences[k] + differences[k - 1], k as u32);
-            }
-            differences[0] = coefficient.into();
-        }
-        std::iter::repeat_with(move || {
-            for k in 1..differences.len() {
-                differences[k - 1] = differences[k - 1] + differences[k];
-            }
-            differences[0]
-        })
+    /// The first `count` members' images, if the constant term were this one.
+    pub fn images(&self, constant_term: &AffinePoint, count: usize) -> Vec<Option<Point>> {
+        let coefficients = std::iter::once(constant_term).chain(self.0.iter().skip(1)).map(Finite::new);
+        to_points(polynomials::images(&Vec::from_iter(coefficients)).take(count).collect())
     }
 
     /// Feldman's check: whether `share` is the committed polynomial's value for this member.

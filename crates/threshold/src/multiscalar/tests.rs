@@ -64,3 +64,28 @@ fn a_table_gives_the_products_that_libsecp256k1_does() {
         assert_eq!(Table::new(point, width).times_each(&scalars), expected, "width {width}");
     }
 }
+
+/// Small coefficients make sums double, cancel and pass through infinity.
+#[test]
+fn polynomials_of_points_have_the_values_of_their_logarithms() {
+    let of = |logarithm: &Scalar| Point::generator().times(logarithm);
+    let value = |x: u32, logarithms: &[Scalar]| {
+        of(&logarithms.iter().rev().fold(Scalar::ZERO, |sum, next| sum * Scalar::from(x) + next))
+    };
+    let small = |seed| Scalar::from(u32::from(scalar(seed).to_bytes()[0] % 7)) - Scalar::from(3u32);
+    let mut all: Vec<Vec<_>> =
+        (0..300).map(|i| (0..i % 6).map(|degree| small(i << 8 | degree)).collect()).collect();
+    all.extend([1, 2, 67, 128].map(|length| (0..length).map(scalar).collect()));
+    for logarithms in &all {
+        let coefficients: Vec<_> = logarithms.iter().map(|it| of(it).map(Finite::from)).collect();
+        let count = logarithms.len().max(5);
+        let expected: Vec<_> = (1..=count as u32).map(|x| value(x, logarithms)).collect();
+        assert_eq!(to_points(polynomials::images(&coefficients).take(count).collect()), expected);
+    }
+    all.iter_mut().for_each(|logarithms| logarithms.retain(|it| *it != Scalar::ZERO));
+    let lists: Vec<Vec<_>> = all.iter().map(|it| it.iter().filter_map(of).collect()).collect();
+    for x in [1, 2, 3, 100, 127, 128] {
+        let values = to_points(polynomials::evaluate(x, &Vec::from_iter(lists.iter().map(Vec::as_slice))));
+        assert_eq!(values, Vec::from_iter(all.iter().map(|it| value(x, it))), "at {x}");
+    }
+}
