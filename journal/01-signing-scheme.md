@@ -110,7 +110,7 @@ We looked for leaks with Welch's t, in one run on AMD EPYC under heavy load. A t
 | a multiplication in variable time, as a control | 20,000 | 2,301 |
 
 A busy host hides small leaks, so Valgrind's answer is worth more: no branch or address in `sign` depends on the share or a nonce.
-[docs/cryptography.md](../docs/cryptography.md#our-curve-code-and-timing) has the commands.
+[docs/testing.md](../docs/testing.md) has the commands.
 
 ## Does it still stand?
 

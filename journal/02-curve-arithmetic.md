@@ -97,7 +97,7 @@ Key generation's figures are too noisy to say more than that `auto` is the faste
 ## The choice
 
 [`eightfold`](../crates/eightfold/src/lib.rs) does all that it can by default, secrets included. Keeping secrets out of it gives up most of
-the gain, since nonces are most of the cost. That is a custodian's choice, so it is [one setting](../docs/cryptography.md#arithmetic), and
+the gain, since nonces are most of the cost. That is a custodian's choice, so it is [one setting](../docs/architecture.md#arithmetic), and
 members need not agree on it.
 
 - **A job is a list of independent sums,** one in each slot, and not one random combination. So each entry gets an exact verdict, and a

@@ -92,7 +92,7 @@ late complaint restarted the proving, any member could undo all proofs at the la
 | Encrypt every share verifiably, with range proofs or class groups | Seconds for every follower even when nobody is absent, and far more new cryptography. |
 | **Cut-and-choose encryption, only for members that gave no verdict** | Chosen (`f6a4078`), and called an *escrow*. It needs only what the dealings already use, and costs nothing when all are present. |
 
-[docs/cryptography.md](../docs/cryptography.md#escrow) has the construction. Bytes matter most, since every reader of the log gets them over
+[docs/protocol.md](../docs/protocol.md#escrow) has the construction. Bytes matter most, since every reader of the log gets them over
 a link that may be thin. These are for one dealer at 43-of-64. The first row is a prototype's, and the second was only worked out.
 
 | | 1 absent | 15 absent | Checking, for each absent member |

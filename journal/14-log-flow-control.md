@@ -48,7 +48,7 @@ figure goes stale. That was the wrong guess: a receipt proves nothing, so whoeve
 | A window of 200 ms of the median reader's rate, and at least 160 KiB (`1bd353b`) | At 20 Mbit/s, a worst 5 s of 2.2 s on one host with 5,000 coins, but 11 s on real machines |
 | 100 ms of that rate, and at least 64 KiB, with near readers served one after another (`c24e3ac`, `64554e7`, `c29ddb4`) | On 74 machines the log's longest gap was 0.3 s at 100 Mbit/s with 40,000 deposits at once, and 3.1 s at 20. It lost to the attacks above |
 | A budget that all leaders share, by the time since the last block | A prototype that we did not keep. It survived those attacks, and gave a worst 5 s of 701 ms against 881 at 100 Mbit/s. But a lying leader could wait and take the others' time, and add 128 KiB in each view |
-| **A budget with a token bucket for each leader, and fair queues** | Chosen (`a53f006`). [docs/bulletin.md](../docs/bulletin.md#the-budget) has the rules |
+| **A budget with a token bucket for each leader, and fair queues** | Chosen (`a53f006`). [docs/architecture.md](../docs/architecture.md#the-budget) has the rules |
 
 ## The choice, part by part
 

@@ -35,7 +35,7 @@ Even mended, such bounds cannot limit a rate, because a call that is served at o
 
 Only the last was built (`0f4299a`), and we call it the *meter*; the figures in the others are arithmetic. An honest coordinator only ever
 works on what the log has planned, so the log already says how much work is legitimate. Charging in the link's reader covers calls, replies,
-pings and new links in one place, and TCP does the queueing. [docs/signer.md](../docs/signer.md#what-a-peer-may-ask) has the prices.
+pings and new links in one place, and TCP does the queueing. [docs/architecture.md](../docs/architecture.md#links) has the prices.
 
 There is also a **spare account**, for a signer that was paused. When it wakes, a minute of honest messages waits in its sockets. Their
 transactions have settled, so they earn nothing, and the signer would have looked slow for most of a minute. So peers that have run out

@@ -15,7 +15,7 @@ With four replicas, the second of their operators to leave would have stopped th
 | **End the bulletin at the block that carries a motion, and start an ordinary new one** | Chosen (`d4c9872`, `3b9c949`) |
 
 Consensus is not touched, and a log without amendments has the same bytes as before. The same boundary gives [archives](38-archives-and-pruning.md) their unit, and upgrades a place to hand over.
-[protocol.md](../docs/protocol.md#volumes) has the rules, and [bulletin.md](../docs/bulletin.md#volumes) what each node does.
+[protocol.md](../docs/protocol.md#log-segments) has the rules, and [architecture.md](../docs/architecture.md#the-log) what each node does.
 
 ## The choices within it
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An [amendment](../docs/protocol.md#volumes) can name another version of the rules, but one build knows only one. Something has to carry every node, and every audit, from one build
+An [amendment](../docs/protocol.md#log-segments) can name another version of the rules, but one build knows only one. Something has to carry every node, and every audit, from one build
 to the next while withdrawals go on. And an amendment is the one vote that cannot be taken back: if the new volume does not start, there is no log to vote on.
 
 ## How a node changes releases

@@ -26,7 +26,7 @@ Only the last was built. The others lost on argument.
 ## The choice
 
 Every 5 s the state closes a sheet with its decisions and the active key. Members name it in the reports that they post anyway, until t have. So the signatures exist already, and a
-depositor who asks costs only the gateway something. [protocol.md](../docs/protocol.md#sheets-and-proofs) has the bytes.
+depositor who asks costs only the gateway something. [protocol.md](../docs/protocol.md#receipts-and-proofs) has the bytes.
 
 - **Expiry comes almost free.** The state already forgets requests in the order of their ids' times. A sheet lists the accepted ones that it forgot, and the span of time that they came from. A request in that span and not in that list was never accepted, and never will be.
   At first the list had refused requests too (`14e9a79`). Those are free, and an account chooses the time in its ids, so a reviewer made a whole lifetime's expire on one sheet, at 18 bytes each. With the four hours of a real ledger

@@ -9,7 +9,7 @@ The relayer had a second problem. It decided where a transaction was from the me
 
 ## What we built
 
-[docs/signer.md](../docs/signer.md#turns) has the rules, and [47](47-hooks-and-payouts.md) the state machine's half: no payout is planned while two turns are unsigned.
+[docs/architecture.md](../docs/architecture.md#turns) has the rules, and [47](47-hooks-and-payouts.md) the state machine's half: no payout is planned while two turns are unsigned.
 
 | Choice | Instead of | Why |
 |---|---|---|

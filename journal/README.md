@@ -2,7 +2,7 @@
 
 Each numbered file records one key decision: the problem and how we knew, the options with their figures and commits, what failed, what we
 guessed wrong, and whether the choice still stands. A design that we have since deleted appears as a losing option in its successor's file.
-[docs/](../docs) says how the system works now, [its glossary](../docs/architecture.md#words) defines our words, and
+[docs/](../docs) says how the system works now, [its glossary](../docs/architecture.md#glossary) defines our words, and
 [SECURITY.md](../SECURITY.md) states the five promises, P1 to P5.
 
 [bugs/](bugs/README.md) has a file for each numbered bug, with its cause, its fix and what that cost. [verification.md](verification.md) has what our own reviews and fault tests found, each with its fix, and every run. Nobody outside the
@@ -88,3 +88,4 @@ suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
 | 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. |
 | 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. |
 | 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. |
+| 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. |

@@ -11,7 +11,7 @@
 **Fix.** A starting replica assumes that it has forgotten. It needs the testimony of `f + 1` replicas that have kept running, or twice that of all the others, and never votes at or below a view that anyone has shown it.
 In the next few views it neither proposes nor votes to finalize, and it votes to skip one only after `f + 1` others have. Only `f` replicas are outside a certificate, so none of its voters can be the first to do that.
 That leaves the forks below, which no rule of the replicas can prevent. So a block now counts only once [t members have it on disk](../45-members-confirm.md). They give replicas back what those have lost, and confirm no other branch.
-[The bulletin](../../docs/bulletin.md#old-and-empty-disks) states the promise.
+[The bulletin](../../docs/architecture.md#old-and-empty-disks) states the promise.
 
 [The plain restart](../57-the-plain-restart.md) has since replaced the testimonies, and their costs below, with a poll of the members.
 

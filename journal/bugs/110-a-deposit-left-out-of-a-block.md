@@ -15,7 +15,7 @@ A rewound block is compared too, because what it classified stands. The progress
 
 A block that the node has pruned, or a rewound one that it never saw, is `not_compared`. So is every block before progress that the first release has left. The audit warns of those and passes, since an honest log must.
 So a threshold of custodians and members can still hide a lie in an invented block that they rewind, and the auditor then sees that warning and not a failure.
-A pass therefore ends with a line `Not checked: …` for each thing that it has left open (`the_last_words_of_an_audit_that_passes_say_what_it_has_not_checked`), and [recovery.md](../../docs/recovery.md#what-a-pass-means) says what each kind of pass shows.
+A pass therefore ends with a line `Not checked: …` for each thing that it has left open (`the_last_words_of_an_audit_that_passes_say_what_it_has_not_checked`), and [operating.md](../../docs/operating.md#the-audit) says what each kind of pass shows.
 That limit is no bug, and nothing of this one is open. The audit gives no wrong answer there: it counts the blocks, says that deposits in them may be invented, and says so again in every later audit until it has compared them.
 No audit could say more, since a node cannot tell an invented block from a true one of a branch that it never saw.
 

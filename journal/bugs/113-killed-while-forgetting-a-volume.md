@@ -10,7 +10,7 @@
 or the block that showed it may not have reached the disk. Its engine then opened a volume of which only some files were left.
 
 **Fix.** The deletion is now safe to interrupt (`bulletin/src/replica/partitions.rs`). It first makes the empty file `engine/N-forgotten` durable, and removes that last. If the engine is to start in a volume that has such a mark, the deletion is finished first.
-The replica then starts as it did after a whole deletion, and [finds out when it may vote](../../docs/bulletin.md#running-a-replica) as with any old disk.
+The replica then starts as it did after a whole deletion, and [finds out when it may vote](../../docs/architecture.md#the-log) as with any old disk.
 
 **Test.** `a_replica_that_was_killed_while_it_deleted_a_volumes_votes_starts_again` failed before. It needs no timing: it makes the deletion fail, and then chooses which files are left.
 

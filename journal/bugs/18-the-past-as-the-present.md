@@ -8,7 +8,7 @@
 
 **Cause.** A read asked only whether the gateway had ever caught up, and "caught up" itself allows two seconds of lag.
 
-**Fix.** A read waits until `n − f` replicas have said, after it came, that they have voted for no block that the gateway lacks ([the rule](../../docs/bulletin.md#the-present)). Reads share those questions, and final facts do not wait.
+**Fix.** A read waits until `n − f` replicas have said, after it came, that they have voted for no block that the gateway lacks ([the rule](../../docs/protocol.md#the-present)). Reads share those questions, and final facts do not wait.
 Without the proof a read is 503, but operators' views say `caught_up: false` and name no deposit address ([the table](../../docs/api.md#the-present)). The client and the bridge then ask another gateway, and the bridge withdraws its address if none has one.
 
 **Tests.** `a_gateway_that_lacks_blocks_never_gives_the_past_as_the_present` and `reads_share_their_questions_to_the_replicas_and_need_no_answer_from_a_dead_one`, in `lab/custody/tests/cluster/present.rs`, fail on the old binary. Both original cases now pass.

@@ -8,7 +8,7 @@
 
 **Cause.** A node called a release installed if a file had its name. A peer address was checked with a bare TCP connection. The motion's id does not cover the basis, and nothing printed or checked that.
 
-**Fix.** A node runs the first such release on its path with `--version`, which must succeed and name the next rules. Strangers can ask, so it does that once for each change of the file, and with no passphrase in the environment (`follower/src/release.rs`). The peer port of a replica or a spare [signs a challenge](../../docs/bulletin.md#wire), and the check demands that signature from the card's key. The cold machine and `motion show` print the basis, and `motion show` and `motion check` refuse a file whose basis is not this log's.
+**Fix.** A node runs the first such release on its path with `--version`, which must succeed and name the next rules. Strangers can ask, so it does that once for each change of the file, and with no passphrase in the environment (`follower/src/release.rs`). The peer port of a replica or a spare [signs a challenge](../../docs/protocol.md#wire), and the check demands that signature from the card's key. The cold machine and `motion show` print the basis, and `motion show` and `motion check` refuse a file whose basis is not this log's.
 
 **Tests.** `a_build_with_other_rules_is_not_the_next_release` and `a_peer_address_at_which_a_stranger_listens_fails_the_check` were expected failures until these fixes. Beside them are `a_release_that_cannot_be_executed_is_not_installed`, `only_the_first_release_on_the_path_counts_and_it_is_run_once_for_each_change`, and steps in `a_stale_swapped_or_foreign_motion_is_refused` and `one_vote_replaces_an_operator_and_its_replica_and_another_changes_the_fee`.
 

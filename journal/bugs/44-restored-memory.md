@@ -30,4 +30,4 @@ The original counts as one of the three copies.
 **Still open.** If a signer's memory is restored twice from one image, a member that keeps its link open across the restore can work out its share. Never snapshot or restore a running signer.
 `known_bug_44_copies_of_a_signer_reveal_nothing_on_a_link_that_outlives_the_restore`
 
-**Second reading, for [the threat model](../../SECURITY.md#what-lies-outside-this-model).** Two restored copies hold the same nonce and the same link, and nothing inside either tells it of the other. Syncing blocks does not help, since both copies can sign on one branch.
+**Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** Two restored copies hold the same nonce and the same link, and nothing inside either tells it of the other. Syncing blocks does not help, since both copies can sign on one branch.

@@ -35,4 +35,4 @@ No rule can end that. One owner's accounts look like a crowd, and if more accoun
 **Review.** On real processes, a tester reran the handover on thin links, and had 600 accounts overload a log of 40 kB/s while replicas were paused or killed, or beside junk with one leader's clock 0.9 s ahead: no honest block was refused, and each of some 80,000 transfers was credited once.
 A newcomer to a full queue waited for up to 13 s, against 6 s before the lots; no leader lied in these runs, and the changed tests are as strict as before, but for the one that now counts places by rank, as the second queue requires.
 
-**Second reading, for [the threat model](../../SECURITY.md#what-lies-outside-this-model).** Every request in the attack pays, so the queue cannot tell it from a crowd. A price for congestion would let the attacker set what everyone pays, and a stolen account would pay any price. P4 begins at acceptance, so no promise is broken.
+**Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** Every request in the attack pays, so the queue cannot tell it from a crowd. A price for congestion would let the attacker set what everyone pays, and a stolen account would pay any price. P4 begins at acceptance, so no promise is broken.

@@ -28,4 +28,4 @@ By the time that the first test asks, the false copy is already gone, so we adde
 **Still open.** Whoever holds the keys of former replicas can pass their volume off as the present to a node with no later bookmark and no honest mirror. One of that volume's own replicas, on a new disk, can serve a false part of it until it has a block of the next. A request counts on both logs of a genesis file
 that was started twice. `known_bug_47_former_replicas_cannot_pass_the_past_off_as_the_present`, `known_bug_47_a_request_counts_on_one_log_only_if_a_genesis_file_is_started_twice`.
 
-**Second reading, for [the threat model](../../SECURITY.md#what-lies-outside-this-model).** Gateways and commands that show confirmed blocks now also need t members of that time, so replicas' keys alone no longer deceive them. With both sets of keys the forger holds all that the true history had, as in bug 26. A genesis file that is started twice is two federations with one id.
+**Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** Gateways and commands that show confirmed blocks now also need t members of that time, so replicas' keys alone no longer deceive them. With both sets of keys the forger holds all that the true history had, as in bug 26. A genesis file that is started twice is two federations with one id.

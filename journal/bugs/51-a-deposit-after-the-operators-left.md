@@ -16,4 +16,4 @@
 
 **What failed.** We first gave this up, since a signature under the old key cannot be made in advance, and both cures were new protocols. The remedy was to call former operators back.
 
-**Still open.** Nothing that a design can fix. A key whose holders left too soon can only be forfeited, and past committees' shares stay valid: see the [threat model](../../SECURITY.md#what-lies-outside-this-model).
+**Still open.** Nothing that a design can fix. A key whose holders left too soon can only be forfeited, and past committees' shares stay valid: see the [threat model](../../SECURITY.md#when-an-assumption-fails).

@@ -33,6 +33,6 @@ On real processes, a third found no wrong answer, and no stall from one wrong cl
 **Still open.** Three cases, and clocks that stay wrong or are wrong at a start: `known_bug_52_custodians_can_amend_once_more_than_f_replicas_are_lost`,
 `known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth`, `known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right`, `known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history`.
 
-**Second reading, for [the threat model](../../SECURITY.md#what-lies-outside-this-model).** The forged history and the reorganisation beyond memory moved there: the forger holds every key, and a bounded state must forget. Lost replicas and clocks that stay ahead remain open, since a vote off the log could end both. Signers take no block that is stamped over an hour ahead, so such a block is never confirmed.
+**Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** The forged history and the reorganisation beyond memory moved there: the forger holds every key, and a bounded state must forget. Lost replicas and clocks that stay ahead remain open, since a vote off the log could end both. Signers take no block that is stamped over an hour ahead, so such a block is never confirmed.
 
 **Lost replicas are fixed** by [the cut](../55-the-cut.md), which is that vote off the log. Its test is now `custodians_can_replace_more_than_f_replicas_that_are_lost`. A cut also drops blocks that are stamped over an hour ahead. Only a smaller leap of the clocks is still open, and does harm for an hour at most.
