@@ -1,4 +1,4 @@
-"""An exported log, read and verified from docs/bulletin.md and docs/protocol.md alone."""
+"""An exported log, read and verified from docs/protocol.md and docs/protocol.md alone."""
 
 from functools import cache
 from types import SimpleNamespace

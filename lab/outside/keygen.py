@@ -1,4 +1,4 @@
-"""A ceremony's key, derived from its dealings as docs/cryptography.md describes."""
+"""A ceremony's key, derived from its dealings as docs/protocol.md describes."""
 
 from functools import cache
 from itertools import count

@@ -8,7 +8,7 @@
 //! - [`poll`] relays the word of the application's members on how far they have the log on disk.
 //! - [`export`] saves a range of the log, and verifies it offline.
 //!
-//! `docs/bulletin.md` gives the formats.
+//! `docs/protocol.md` gives the formats.
 
 mod admission;
 mod block;

@@ -8,7 +8,7 @@
 //!
 //! A node starts from its own newest sound snapshot; else from one that it fetches; else from its operator's
 //! bookmark, or from genesis. It replays the rest. A failed write is fatal, and a fork is not.
-//! `docs/recovery.md` says why this is safe.
+//! `docs/architecture.md` says why this is safe.
 
 pub mod anchor;
 mod archive;

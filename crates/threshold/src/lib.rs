@@ -2,7 +2,7 @@
 //! with it. The key itself never exists anywhere, and nothing here can rebuild it from shares.
 //!
 //! Everything is a pure function: no I/O, no clock, and randomness is passed in. [`Arithmetic`] changes only the
-//! speed. `docs/cryptography.md` gives the byte formats and hashes. This crate has not been audited.
+//! speed. `docs/protocol.md` gives the byte formats and hashes. This crate has not been audited.
 
 mod arithmetic;
 mod batch;

@@ -1,5 +1,5 @@
 //! A stand-in for a Bitcoin node: real transactions and blocks, Core's mempool rules and Core's JSON-RPC, but
-//! with blocks as fast as a test wants them. `docs/ledger.md` lists where it differs from Core.
+//! with blocks as fast as a test wants them. `docs/testing.md` lists where it differs from Core.
 //!
 //! - [`model`] is the ledger itself. It does no I/O and reads no clock, so a simulator can drive it directly.
 //! - `store` keeps the chain and the record of submissions on disk.

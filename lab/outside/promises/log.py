@@ -1,4 +1,4 @@
-"""What docs/bulletin.md and docs/recovery.md promise of the log, beside its certificates."""
+"""What docs/protocol.md and docs/architecture.md promise of the log, beside its certificates."""
 
 from collections import defaultdict
 from itertools import pairwise

@@ -91,7 +91,7 @@ async fn damage_anywhere_is_found_and_named() {
     assert!(matches!(verify(&cluster, &stripped), (blocks, None) if blocks == log));
 }
 
-/// Follows `docs/bulletin.md` step by step, with other libraries than the replicas use.
+/// Follows `docs/protocol.md` step by step, with other libraries than the replicas use.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_documented_format_is_enough_to_verify_an_export() {
     let (cluster, log, file) = exported().await;

@@ -1,4 +1,4 @@
-//! The wire format, written again from `docs/bulletin.md`, so that tests can speak it badly.
+//! The wire format, written again from `docs/protocol.md`, so that tests can speak it badly.
 
 use std::io;
 

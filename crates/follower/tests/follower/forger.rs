@@ -1,4 +1,4 @@
-//! A lone replica that certifies whatever blocks a test makes up, by the formats of `docs/bulletin.md`.
+//! A lone replica that certifies whatever blocks a test makes up, by the formats of `docs/protocol.md`.
 
 use std::{collections::HashMap, io, net::SocketAddr, sync::Arc};
 

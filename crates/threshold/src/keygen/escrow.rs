@@ -1,7 +1,7 @@
 //! A dealer's shares for members that have not checked them, encrypted so that anyone can check them instead.
 //!
 //! This is the cut-and-choose verifiable encryption of Camenisch and Damgård (ASIACRYPT 2000), for the discrete
-//! logarithm of `Y = share·G`, with hashed ElGamal as the cipher. `docs/cryptography.md` has the bytes and the argument.
+//! logarithm of `Y = share·G`, with hashed ElGamal as the cipher. `docs/protocol.md` has the bytes.
 //!
 //! 1. In each of [`ROUNDS`] rounds the dealer draws a key `e`. For a member with the encryption key `K`, it derives a
 //!    pad from `e·K`, and commits to `e·G` and `pad·G`.

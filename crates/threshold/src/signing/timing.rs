@@ -1,6 +1,6 @@
 //! Whether the time that signing takes depends on its secrets.
 //!
-//! `cargo test` runs none of these, since they need a quiet machine or Valgrind. `docs/cryptography.md` has the
+//! `cargo test` runs none of these, since they need a quiet machine or Valgrind. `docs/testing.md` has the
 //! commands. Each also tries an operation that is known to leak, and fails unless it notices that.
 
 use std::{hint::black_box, time::Instant};

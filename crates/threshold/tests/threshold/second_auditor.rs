@@ -1,4 +1,4 @@
-//! Follows `docs/cryptography.md` with none of this crate's code. If this fails, a format has changed, and
+//! Follows `docs/protocol.md` with none of this crate's code. If this fails, a format has changed, and
 //! with it every key that was ever derived.
 
 use std::collections::BTreeSet;

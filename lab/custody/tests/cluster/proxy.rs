@@ -1,4 +1,4 @@
-//! Stands in front of a replica's client port, and tampers with the frames of `docs/bulletin.md`.
+//! Stands in front of a replica's client port, and tampers with the frames of `docs/protocol.md`.
 
 use std::{io, sync::Mutex, time::Duration};
 

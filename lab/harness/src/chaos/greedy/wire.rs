@@ -1,4 +1,4 @@
-//! A replica's client port as an attacker uses it: by the frames of `docs/bulletin.md`, and with none of a writer's manners.
+//! A replica's client port as an attacker uses it: by the frames of `docs/protocol.md`, and with none of a writer's manners.
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
