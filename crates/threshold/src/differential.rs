@@ -120,7 +120,7 @@ fn eightfold_agrees_with_the_libraries_on_every_operation() {
             [
                 arithmetic.secrets_times_generator(&scalars),
                 arithmetic.multiples_of_generator(&public),
-                arithmetic.multiples(finite[0], &public),
+                arithmetic.multiples(&Default::default(), finite[0], &public),
                 arithmetic.secrets_times(&products).collect(),
                 arithmetic.times_plus(&terms),
                 arithmetic.sums(&lists),

@@ -12,6 +12,16 @@ pub struct MemberSet(pub(crate) u128);
 const _: () = assert!(MAX_MEMBERS <= u128::BITS as usize);
 
 impl MemberSet {
+    /// All the members of a committee of this size.
+    pub fn first(count: usize) -> Self {
+        Self(if count < MAX_MEMBERS { (1 << count) - 1 } else { u128::MAX })
+    }
+
+    /// Those of its members that are not in `other`.
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
     /// Whether this member is in it.
     pub fn contains(self, member: MemberIndex) -> bool {
         self.0.checked_shr(member.0.into()).is_some_and(|rest| rest & 1 == 1)

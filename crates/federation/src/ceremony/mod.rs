@@ -9,6 +9,7 @@
 mod bequest;
 mod findings;
 mod phases;
+mod proofs;
 mod soundness;
 mod statements;
 
@@ -23,6 +24,7 @@ use threshold::{
     keygen::{Context, Dealing, DeriveError, Escrow, GroupKey, Share},
 };
 
+pub(crate) use self::proofs::Proven;
 pub use self::{bequest::Bequest, findings::Findings};
 pub use crate::reasons::{AbortReason, Exclusion};
 use crate::{

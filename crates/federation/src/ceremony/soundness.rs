@@ -4,6 +4,8 @@
 //! or has it in the dealer's escrow. Checking escrows takes seconds, so members do that beside their other work, and
 //! the state machine only counts what they say: among n − t + 1 members that agree, one is honest.
 
+use threshold::keygen::Tables;
+
 use super::{Ceremony, Findings};
 use crate::{MemberIndex, MemberSet};
 
@@ -15,16 +17,23 @@ impl Ceremony {
 
     /// The members that have not found this dealer's share good. Its escrow must hold theirs.
     pub fn unconfirmed(&self, dealer: MemberIndex) -> MemberSet {
-        self.members_that(|member| !self.findings_of(member).good_shares.contains(dealer))
+        let everyone = MemberSet::first(self.committee.members.len());
+        everyone.without(self.finders(|findings| findings.good_shares.contains(dealer)))
+    }
+
+    /// Those of the members that have given a verdict for whom this holds.
+    fn finders(&self, test: impl Fn(&Findings) -> bool) -> MemberSet {
+        self.findings.iter().filter(|(_, it)| test(it)).map(|(member, _)| *member).collect()
     }
 
     /// Whether every honest member is sure of a good share from this dealer, if at most n − t members lie.
     pub fn is_sound(&self, dealer: MemberIndex) -> bool {
-        let vouches =
-            |member| self.is_own(member, dealer) || self.findings_of(member).valid_escrows.contains(dealer);
+        let mut vouchers = self.finders(|findings| findings.valid_escrows.contains(dealer));
+        if self.is_own(dealer, dealer) {
+            vouchers.insert(dealer);
+        }
         self.unconfirmed(dealer).is_empty()
-            || self.escrows.contains_key(&dealer)
-                && self.includes_an_honest_member(self.members_that(vouches))
+            || self.escrows.contains_key(&dealer) && self.includes_an_honest_member(vouchers)
     }
 
     /// Whether this member vouches for this dealer's escrow by having made it. In a bequest their indices are of two
@@ -35,14 +44,19 @@ impl Ceremony {
 
     /// Checks this dealer's escrow, which is too slow for the state machine to do.
     pub fn is_escrow_valid(&self, dealer: MemberIndex) -> bool {
+        self.is_escrow_valid_by(&Tables::default(), dealer)
+    }
+
+    /// The same, for one of many checks that share these tables.
+    pub fn is_escrow_valid_by(&self, tables: &Tables, dealer: MemberIndex) -> bool {
         let posted = self.escrows.get(&dealer).zip(self.dealings.get(&dealer));
-        posted.is_some_and(|(escrow, dealing)| escrow.is_valid(&self.context, dealing))
+        posted.is_some_and(|(escrow, dealing)| escrow.is_valid_by(tables, &self.context, dealing))
     }
 
     /// Whether an honest member has found this dealer's escrow invalid, if at most n − t members lie.
     pub(super) fn is_refuted(&self, dealer: MemberIndex) -> bool {
-        let objects = |member| self.findings_of(member).invalid_escrows.contains(dealer);
-        self.escrows.contains_key(&dealer) && self.includes_an_honest_member(self.members_that(objects))
+        let objects = |findings: &Findings| findings.invalid_escrows.contains(dealer);
+        self.escrows.contains_key(&dealer) && self.includes_an_honest_member(self.finders(objects))
     }
 
     fn includes_an_honest_member(&self, members: MemberSet) -> bool {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bitcoin::secp256k1::schnorr::Signature;
 use threshold::keygen::{Complaint, Dealing, Escrow};
 
-use super::{Ceremony, Exclusion, Findings, Phase, digest_of};
+use super::{Ceremony, Exclusion, Findings, Phase, Proven, digest_of};
 use crate::{CeremonyId, Event, Key, MemberIndex, State, Statement, settlement::Observation};
 
 /// What each escrow adds to the time for checking, for each member that it is for. It is several times what a core needs,
@@ -31,7 +31,7 @@ impl Ceremony {
     }
 
     /// Whether this member's proof of its share would be checked. Each check uses the member up, one way or the other.
-    fn takes_share_proof(&self, member: MemberIndex) -> bool {
+    pub(super) fn takes_share_proof(&self, member: MemberIndex) -> bool {
         !self.ready.contains_key(&member) && !self.false_provers.contains(&member)
     }
 
@@ -42,12 +42,22 @@ impl Ceremony {
 
 impl State {
     /// A member's first dealing is the one that counts, for better or worse.
-    pub(crate) fn take_dealing(&mut self, author: &Key, id: CeremonyId, bytes: &[u8]) {
+    pub(crate) fn take_dealing(
+        &mut self,
+        author: &Key,
+        id: CeremonyId,
+        bytes: &[u8],
+        proven: Option<Proven>,
+    ) {
         let Some((ceremony, dealer)) = self.dealers_seat(author, id) else { return };
         if !ceremony.takes_dealing(dealer) {
             return;
         }
-        match Dealing::check(bytes, &ceremony.context, dealer) {
+        let checked = match proven {
+            Some(Proven::Dealing(dealing)) => Ok(*dealing),
+            _ => Dealing::check(bytes, &ceremony.context, dealer),
+        };
+        match checked {
             Ok(dealing) => {
                 let member = ceremony.dealer_name(dealer);
                 let ceremony = self.ceremony_mut(id);
@@ -77,10 +87,10 @@ impl State {
         }
         let ceremony = self.ceremony_mut(id);
         ceremony.findings.insert(member, ceremony.findings_of(member).with(findings));
-        let needless = ceremony.dealers_that(|dealer| {
-            ceremony.escrows.contains_key(&dealer) && ceremony.unconfirmed(dealer).is_empty()
-        });
-        ceremony.escrows.retain(|dealer, _| !needless.contains(*dealer));
+        let Ceremony { escrows, findings, committee, .. } = ceremony;
+        if findings.len() == committee.members.len() {
+            escrows.retain(|dealer, _| findings.values().any(|it| !it.good_shares.contains(*dealer)));
+        }
         ceremony.compact();
     }
 
@@ -148,10 +158,12 @@ impl State {
         id: CeremonyId,
         seen: Observation,
         proof: &Signature,
+        proven: Option<Proven>,
     ) {
         let Some((ceremony, member)) = self.seat(author, id) else { return };
         let Some(key) = ceremony.key().filter(|_| ceremony.takes_share_proof(member)) else { return };
-        if !key.verify_share_proof(member, &seen.to_bytes(), proof) {
+        if !matches!(proven, Some(Proven::Share)) && !key.verify_share_proof(member, &seen.to_bytes(), proof)
+        {
             return self.note_false_proof(id, member);
         }
         let name = ceremony.name(member);
@@ -182,13 +194,13 @@ impl State {
     }
 
     /// The ceremony that an entry names, unless it has aborted, and its author's place there.
-    fn seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
+    pub(super) fn seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
         let ceremony = self.unaborted(id)?;
         Some((ceremony, ceremony.committee.member(author)?))
     }
 
     /// The same for a dealer.
-    fn dealers_seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
+    pub(super) fn dealers_seat(&self, author: &Key, id: CeremonyId) -> Option<(&Ceremony, MemberIndex)> {
         let ceremony = self.unaborted(id)?;
         Some((ceremony, ceremony.dealers().member(author)?))
     }

@@ -9,7 +9,7 @@ use federation::{
 use rand::{CryptoRng, RngCore};
 use threshold::{
     Secret,
-    keygen::{Complaint, Dealing, Escrow, GroupKey, Share},
+    keygen::{Complaint, Dealing, Escrow, GroupKey, Share, Tables},
     signing::{self, Answer, PublicNonce, Request, SecretNonce, Session},
 };
 
@@ -43,7 +43,7 @@ pub enum Job {
     /// Makes the escrow of our dealing.
     Escrow { ceremony: Arc<Ceremony>, dealer: Dealer },
     /// Checks this dealer's escrow.
-    CheckEscrow { ceremony: Arc<Ceremony>, dealer: MemberIndex },
+    CheckEscrow { ceremony: Arc<Ceremony>, dealer: MemberIndex, tables: Tables },
     /// Derives our share of `key`.
     Derive { ceremony: Arc<Ceremony>, key: Arc<GroupKey>, me: MemberIndex, secret: Arc<Secret> },
     /// Proves that we hold it.
@@ -95,7 +95,7 @@ impl Job {
             Job::Escrow { ceremony, dealer } => {
                 Escrow::WEIGHT_PER_MEMBER * ceremony.unconfirmed(dealer.index()).len()
             }
-            Job::CheckEscrow { ceremony, dealer } => {
+            Job::CheckEscrow { ceremony, dealer, .. } => {
                 Escrow::WEIGHT_PER_MEMBER * ceremony.escrows[dealer].members().len()
             }
             Job::Prove { .. } => 2,
@@ -134,8 +134,8 @@ impl Job {
                 };
                 Done::Escrowed { ceremony: ceremony.id, escrow: escrow.as_ref().map(Escrow::to_bytes) }
             }
-            Job::CheckEscrow { ceremony, dealer } => {
-                let is_valid = ceremony.is_escrow_valid(dealer);
+            Job::CheckEscrow { ceremony, dealer, tables } => {
+                let is_valid = ceremony.is_escrow_valid_by(&tables, dealer);
                 Done::CheckedEscrow { ceremony: ceremony.id, dealer, is_valid }
             }
             Job::Derive { ceremony, key, me, secret } => {

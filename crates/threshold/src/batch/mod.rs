@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use eightfold::{Job, Processor};
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::point::AffineCoordinates};
-use secp256k1::{PublicKey, XOnlyPublicKey, schnorr::Signature};
+use secp256k1::{PublicKey, SECP256K1, XOnlyPublicKey, schnorr::Signature};
 
 use crate::{
     Arithmetic,
@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// Fewer signatures are cheaper for libsecp256k1 to check one by one.
-const MIN_COMBINED: usize = 16;
+const MIN_COMBINED: usize = 8;
 /// And fewer than this for `eightfold`.
 const MIN_COMBINED_EIGHTFOLD: usize = 192;
 
@@ -32,6 +32,15 @@ pub struct Claim {
     pub signature: Signature,
     /// They save time if they are right, and change nothing if they are not.
     pub hints: Hints,
+}
+
+impl Claim {
+    /// One whose key is at hand as a point, which saves a square root.
+    pub(crate) fn by(key: Point, message: [u8; 32], signature: Signature) -> Self {
+        let even = if key.has_odd_y() { Point(key.0.negate(SECP256K1)) } else { key };
+        let [x, y] = bytemuck::cast(even.to_bytes());
+        Self { key: x, message, signature, hints: Hints([y, [0; 32]]) }
+    }
 }
 
 /// The y coordinates that BIP 340 leaves out: the key's, then the nonce's. Finding one takes a square root, and

@@ -10,7 +10,7 @@ use super::polynomial::{Polynomial, PublicPolynomial};
 use crate::arithmetic::arithmetic;
 use crate::curve::{Point, PublicScalar, SecretScalar};
 use crate::hash::{Hasher, tagged_hash};
-use crate::{MemberIndex, MemberSet, Secret, verify};
+use crate::{Claim, MemberIndex, MemberSet, Secret, verify_each};
 
 const CONSTANT_TERM_TAG: &str = "ledgerline/keygen/constant-term/v1";
 const EPHEMERAL_KEY_TAG: &str = "ledgerline/keygen/ephemeral-key/v1";
@@ -108,10 +108,24 @@ impl Dealing {
 
     /// Reads what `dealer` posted, and checks all that can be checked without a secret.
     pub fn check(bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, DealingError> {
-        Self::parse(bytes, context, dealer)
-            .and_then(|dealing| dealing.check_constant_term(context))
-            .and_then(Self::check_proofs)
-            .map_err(|flaw| DealingError { dealer, flaw })
+        Self::check_all(&[(bytes, context, dealer)]).remove(0)
+    }
+
+    /// What [`Self::check`] makes of each. Their proofs are verified together, which costs less.
+    pub fn check_all(posted: &[(&[u8], &Context, MemberIndex)]) -> Vec<Result<Self, DealingError>> {
+        let parse =
+            |&(bytes, context, dealer)| Self::parse(bytes, context, dealer)?.check_constant_term(context);
+        let parsed: Vec<_> = posted.iter().map(parse).collect();
+        let claims: Vec<_> = parsed.iter().flatten().flat_map(Self::claims).collect();
+        let verdicts = verify_each(&claims);
+        let mut verdicts = verdicts.as_chunks().0.iter();
+        let mut judge = |dealing| match verdicts.next().expect("each dealing has two claims") {
+            [true, true] => Ok(dealing),
+            [false, _] => Err(Flaw::ConstantTermProof),
+            [true, false] => Err(Flaw::EphemeralKeyProof),
+        };
+        let judged = parsed.into_iter().map(|dealing| dealing.and_then(&mut judge)).zip(posted);
+        judged.map(|(it, &(.., dealer))| it.map_err(|flaw| DealingError { dealer, flaw })).collect()
     }
 
     /// Who dealt it.
@@ -207,15 +221,12 @@ impl Dealing {
         }
     }
 
-    fn check_proofs(self) -> Result<Self, Flaw> {
-        let proves = |tag, key: Point, proof| verify(&key.x_only(), &self.body.hash(tag), proof);
-        if !proves(CONSTANT_TERM_TAG, self.body.commitments[0], &self.constant_term_proof) {
-            return Err(Flaw::ConstantTermProof);
-        }
-        if !proves(EPHEMERAL_KEY_TAG, self.body.ephemeral_key, &self.ephemeral_key_proof) {
-            return Err(Flaw::EphemeralKeyProof);
-        }
-        Ok(self)
+    fn claims(&self) -> [Claim; 2] {
+        let Body { commitments, ephemeral_key, .. } = &self.body;
+        [
+            Claim::by(commitments[0], self.body.hash(CONSTANT_TERM_TAG), self.constant_term_proof),
+            Claim::by(*ephemeral_key, self.body.hash(EPHEMERAL_KEY_TAG), self.ephemeral_key_proof),
+        ]
     }
 }
 

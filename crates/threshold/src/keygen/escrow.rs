@@ -17,7 +17,7 @@ use secp256k1::{Parity, XOnlyPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::{Context, Dealing, Share, polynomial::Polynomial};
+use super::{Context, Dealing, Share, Tables, polynomial::Polynomial};
 use crate::arithmetic::{arithmetic, xy};
 use crate::curve::{Point, PublicScalar, SecretScalar, random_bytes};
 use crate::hash::Hasher;
@@ -139,11 +139,16 @@ impl Escrow {
 
     /// Whether each of its members can open from it the share that `dealing` commits to. It needs no secret.
     pub fn is_valid(&self, context: &Context, dealing: &Dealing) -> bool {
-        self.rebuild_challenge(context, dealing) == Some(self.challenge)
+        self.is_valid_by(&Tables::default(), context, dealing)
+    }
+
+    /// The same, for one of many checks that share these tables.
+    pub fn is_valid_by(&self, tables: &Tables, context: &Context, dealing: &Dealing) -> bool {
+        self.rebuild_challenge(tables, context, dealing) == Some(self.challenge)
     }
 
     /// All that it multiplies is public, so it can take the faster ways.
-    fn rebuild_challenge(&self, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
+    fn rebuild_challenge(&self, tables: &Tables, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
         let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
         let sealed_numbers = sealed_rounds(&self.challenge);
         let opened_numbers = || (0..ROUNDS).filter(|number| !sealed_numbers.contains(number));
@@ -161,7 +166,7 @@ impl Escrow {
         }
 
         for (place, (member, key)) in self.members.iter().zip(&subject.keys).enumerate() {
-            let shared = opened_numbers().zip(arithmetic().multiples(*key, &secrets));
+            let shared = opened_numbers().zip(arithmetic().multiples(tables, *key, &secrets));
             let pad = |(number, shared): (_, Option<_>)| {
                 Some(*subject.pad(number, member, &rounds[&number].0, shared?).expose())
             };
@@ -239,7 +244,10 @@ impl Subject {
 
     /// Commits to the rounds, and answers the challenge that comes of that. It uses the rounds up.
     pub fn prove(&self, polynomial: &Polynomial, rounds: Vec<Round>) -> Escrow {
-        let challenge = rounds.iter().fold(self.commitments(), |hasher, round| round.commit(hasher)).finish();
+        let mut pads =
+            arithmetic().secrets_times_generator(rounds.iter().flat_map(|it| &it.pads)).into_iter();
+        let add = |hasher, it: &Round| commit(hasher, &it.round_key, pads.by_ref().take(it.pads.len()));
+        let challenge = rounds.iter().fold(self.commitments(), add).finish();
         let shares: Vec<_> = self.members.iter().map(|member| polynomial.share_of(member)).collect();
         let is_sealed = sealed_rounds(&challenge);
         let mut escrow = Escrow { members: self.members, challenge, seeds: Vec::new(), sealed: Vec::new() };
@@ -272,12 +280,6 @@ impl Subject {
     /// The start of the hash that takes every round's commitments, and gives the challenge.
     fn commitments(&self) -> Hasher {
         Hasher::new("ledgerline/keygen/escrow-challenge/v1").with(self.hash)
-    }
-}
-
-impl Round {
-    fn commit(&self, commitments: Hasher) -> Hasher {
-        commit(commitments, &self.round_key, arithmetic().secrets_times_generator(&self.pads).into_iter())
     }
 }
 

@@ -10,7 +10,7 @@ use crate::arithmetic::arithmetic;
 use crate::curve::Point;
 use crate::hash::{Hasher, tagged_hash};
 use crate::tweak::TweakedKey;
-use crate::{MemberIndex, verify};
+use crate::{Claim, MemberIndex, verify};
 
 /// A committee's key, with all that is needed to check its members' work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +113,16 @@ impl GroupKey {
     pub fn verify_share_proof(&self, member: MemberIndex, extra: &[u8], proof: &schnorr::Signature) -> bool {
         self.verification_share(member)
             .is_some_and(|key| verify(&key.x_only(), &self.share_proof_message(member, extra), proof))
+    }
+
+    /// The same question, for [`verify_each`](crate::verify_each). `None` for an index beyond the committee.
+    pub fn share_claim(
+        &self,
+        member: MemberIndex,
+        extra: &[u8],
+        proof: &schnorr::Signature,
+    ) -> Option<Claim> {
+        Some(Claim::by(self.verification_share(member)?, self.share_proof_message(member, extra), *proof))
     }
 
     /// What the committee signs to show that it can. Its tag keeps it apart from every transaction's hash.

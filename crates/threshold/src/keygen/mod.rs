@@ -30,3 +30,5 @@ pub use escrow::Escrow;
 pub use group_key::{DeriveError, GroupKey};
 pub use reshare::{Combining, EncryptedShares};
 pub use share::Share;
+
+pub use crate::multiscalar::Tables;

@@ -1,8 +1,9 @@
 //! Many multiples of one point, from a table, with no doublings. It takes variable time: for public values only.
 
-use std::sync::LazyLock;
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, Mutex};
 
-use eightfold::affine::Finite;
+use eightfold::{Xy, affine::Finite};
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::BatchNormalize};
 
 use super::{buckets::Buckets, digits::signed_digits, to_points};
@@ -12,6 +13,25 @@ use crate::curve::Point;
 pub(crate) static GENERATOR: LazyLock<Table> = LazyLock::new(|| Table::new(Point::generator(), 9));
 /// The same for factors of 32 bits.
 pub(crate) static SMALL: LazyLock<Table> = LazyLock::new(|| Table::for_bits(Point::generator(), 9, 32));
+
+/// The best widths for a table that serves one escrow, and for one that serves dozens.
+const NARROW: usize = 5;
+const WIDE: usize = 8;
+
+/// Multiples of members' keys, which halve the cost of checking many escrows for the same members. Each takes 264 KiB.
+#[derive(Clone, Default)]
+pub struct Tables(Arc<Mutex<BTreeMap<Xy, Option<Arc<Table>>>>>);
+
+impl Tables {
+    /// A point gets a wide table only when it is asked for again. None is made under the lock.
+    pub(crate) fn of(&self, point: Point) -> Arc<Table> {
+        let kept = || self.0.lock().expect("nothing panics under this lock");
+        let known = kept().get(&point.to_bytes()).cloned();
+        let wide = known.map(|table| table.unwrap_or_else(|| Arc::new(Table::new(point, WIDE))));
+        kept().insert(point.to_bytes(), wide.clone());
+        wide.unwrap_or_else(|| Arc::new(Table::new(point, NARROW)))
+    }
+}
 
 /// For each place of a scalar in base 2^`width`, the point times each digit from 1 to half the base.
 pub(crate) struct Table {

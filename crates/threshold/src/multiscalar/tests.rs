@@ -61,7 +61,12 @@ fn a_table_gives_the_products_that_libsecp256k1_does() {
     let point = Point::generator().times(&scalar(0)).unwrap();
     let expected: Vec<_> = scalars.iter().map(|scalar| point.times(scalar)).collect();
     for width in 4..=9 {
-        assert_eq!(Table::new(point, width).times_each(&scalars), expected, "width {width}");
+        assert_eq!(table::Table::new(point, width).times_each(&scalars), expected, "width {width}");
+    }
+    let tables = Tables::default();
+    for _narrow_then_wide_then_kept in 0..3 {
+        tables.of(Point::generator());
+        assert_eq!(tables.of(point).times_each(&scalars), expected);
     }
 }
 

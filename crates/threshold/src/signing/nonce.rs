@@ -5,6 +5,7 @@ use std::{fmt, sync::LazyLock};
 use k256::Scalar;
 use rand::{CryptoRng, RngCore};
 use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
 
 use crate::Secret;
 use crate::arithmetic::arithmetic;
@@ -51,11 +52,14 @@ pub fn hedged_nonces(
     rng: &mut (impl RngCore + CryptoRng),
 ) -> (Vec<SecretNonce>, Vec<PublicNonce>) {
     let secret = secret.to_bytes();
-    let generate = |index: u64| {
+    // One draw for all, since each is a call to the kernel.
+    let mut random = Zeroizing::new(vec![[0; 32]; count]);
+    rng.fill_bytes(random.as_flattened_mut());
+    let generate = |(index, random): (u64, _)| {
         let extra = [label, &index.to_be_bytes()].concat();
-        SecretNonce::generate(&random_bytes(rng), Some(&secret), &UNKNOWN_USE, &extra)
+        SecretNonce::generate(random, Some(&secret), &UNKNOWN_USE, &extra)
     };
-    with_public_halves((0..count as u64).map(generate).collect())
+    with_public_halves((0..).zip(random.iter()).map(generate).collect())
 }
 
 pub(super) fn with_public_halves(secret: Vec<SecretNonce>) -> (Vec<SecretNonce>, Vec<PublicNonce>) {

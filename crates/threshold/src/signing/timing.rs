@@ -108,7 +108,8 @@ fn a_stopwatch_cannot_tell_secrets_apart_in_eightfold() {
     assert!(eightfold::Processor::detect().is_some(), "this processor lacks the instructions");
     let eight = |is_fixed| [(); 8].map(|()| secret(is_fixed));
     let times = |k: [SecretScalar; 8]| auto.secrets_times(&k.each_ref().map(|k| (k, point))).count();
-    let bare = |k: [SecretScalar; 8]| auto.multiples(point, &k.each_ref().map(|k| *k.expose()));
+    let bare =
+        |k: [SecretScalar; 8]| auto.multiples(&Default::default(), point, &k.each_ref().map(|k| *k.expose()));
     // Its time depends on three bits of one secret, by a few additions among ninety.
     let control = |k: [SecretScalar; 8]| {
         let x = u32::from(k[0].to_bytes()[31] & 3) + 4 * u32::from(k[0].to_bytes()[30] & 1) + 2;

@@ -122,3 +122,12 @@ fn a_dealings_ephemeral_key_does_not_follow_from_the_generator_alone() {
     let deal = |secret| Dealing::deal(&context, LIAR, secret, &mut rng.clone()).to_bytes();
     assert_ne!(deal(&secrets[2])[3 * 64..][..64], deal(&secrets[3])[3 * 64..][..64]);
 }
+
+#[test]
+fn checks_that_share_their_tables_find_what_separate_ones_do() {
+    let (mut cheated, tables) = (Cheated::new(), threshold::keygen::Tables::default());
+    for spoilt in [0, 0, 192, 0, 40] {
+        let escrow = cheated.escrow(spoilt);
+        assert_eq!(escrow.is_valid_by(&tables, &cheated.ceremony.context, &cheated.dealings[2]), spoilt == 0);
+    }
+}
