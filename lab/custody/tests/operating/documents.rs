@@ -5,8 +5,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 const OPERATING: &str = include_str!("../../../../docs/operating.md");
-const SINGLE_STEPS: &str = include_str!("../../../../docs/single-steps.md");
-const DEPOSITORS: &str = include_str!("../../../../docs/depositors.md");
+const API: &str = include_str!("../../../../docs/api.md");
 const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts_test.yml");
@@ -23,7 +22,7 @@ pub fn released() -> Option<[&'static str; 2]> {
 }
 
 fn steps() -> impl Iterator<Item = (&'static str, &'static str)> {
-    let guides = released().into_iter().flatten().chain([OPERATING, SINGLE_STEPS, DEPOSITORS, RUNBOOK]);
+    let guides = released().into_iter().flatten().chain([OPERATING, API, RUNBOOK]);
     let blocks = guides.flat_map(|text| text.split("```").skip(1).step_by(2));
     blocks.map(|block| {
         let step = block.strip_prefix("sh ").and_then(|block| block.split_once('\n'));

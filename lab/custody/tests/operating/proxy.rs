@@ -1,4 +1,4 @@
-//! A depositor reaches a gateway through nginx, which is set up as deploy/ says.
+//! A depositor reaches a gateway through nginx, which is set up as docs/operating.md says.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use crate::documents::step;
 use crate::founders::Founders;
 use crate::machine::{Machine, eventually};
 
-const GUIDE: &str = include_str!("../../../../deploy/README.md");
+const GUIDE: &str = include_str!("../../../../docs/operating.md");
 const SITE: &str = include_str!("../../../../deploy/nginx/custody.conf");
 /// Part of every password here, right or wrong.
 const SECRET: &str = "sesame";
@@ -17,7 +17,7 @@ const SECRET: &str = "sesame";
 async fn start_nginx(machine: &mut Machine, listen: SocketAddr, gateway: SocketAddr) {
     let here = |text: &str| text.replace("/etc/nginx/", machine.file("").to_str().unwrap());
     let commands =
-        GUIDE.lines().filter_map(|line| line.strip_prefix("# ")).filter(|it| it.contains("openssl"));
+        GUIDE.lines().filter_map(|line| line.strip_prefix("    # ")).filter(|it| it.contains("openssl"));
     let script =
         here(&commands.collect::<Vec<_>>().join("\n")).replace("-apr1", &format!("-apr1 open/{SECRET}"));
     let site = here(SITE)
