@@ -29,7 +29,58 @@ With greedy parties on 16 idle vCPUs, seeds 1 to 3 of `d9ec6fa` had a worst p99 
 
 `custody bench recovery --replicas 1` (3-of-4, five million withdrawals, a busy host of 32 vCPUs) had a killed signer sign again in 3.2, 2.9 and 2.3 s, and a wiped one in 5.8, 5.7 and 4.3 s. That read 1.6 GiB of log over loopback, which would take 14 s at 1 Gbit/s.
 
+## Further figures of the benchmarks
+
+| Figure | Is |
+|---|---|
+| `slowest.*` | when the longest-waiting request reached each stage; and the longest gap in the log, disk sync and pause of the host during its wait |
+| `log_bytes`, `log_bytes_per_s` | the log's entries; and its growth under load, with headers and certificates |
+| `signer_received_bytes` | what the average signer received over the span, without TCP and HTTP headers |
+| `replica_received_per_log_byte` | the most that a replica received, divided by `log_bytes` |
+| `refusals`, `retries` | the 422s, and the times that requests were left undecided, by reason |
+| `surge.sent`, `.turned_away`, `.accepted_p99_ms` | of the requests due during the surge: how many, how many were never told 200, and the waits of the others |
+| `surge.backlog_served_s` | from the surge's end until less than one second's work is still waiting to be accepted |
+| `surge.accepted_each_second`, `.accepted_per_s`, `.accepted_least_per_s` | the requests that the log accepted in each second, from the surge's start until the backlog was served; their mean; and their least |
+| `surge.accepted_best_per_s` | the best rate of acceptance over any five seconds |
+| `surge.accepted_unpaid` | requests of the whole run that were told 200 and not paid. Any makes the run incorrect |
+| `surge.normal_ms`, `.recovery_s` | twice the p99 before the surge; and from when the backlog was served to the last request that was turned away or waited longer than that. It is `null` if waits never became normal |
+| `signers_unmeasured` | signers that did not answer at the end of the span, and so are missing from the signers' figures |
+| `schedule_lag_p99_ms`, `send_lag_*_ms` | how late the benchmark signed a request, and sent it. Both are part of the waits |
+
+`custody bench vault` plays the real state machine and sponsor in virtual time, with an ideal log and signers. Its scenarios run from fast blocks to a year of fee spikes, and start with 40,000 coins worth 8,000 BTC. Over five seeds, counts add up, and other figures are the worst.
+
+| Figure | Is |
+|---|---|
+| `correct` | every request got one answer, and every accepted one was paid once, exactly and in order; the old epoch retired; every transaction settled; the reserve was never below zero; and the books agree with the clients and with the ledger's coins |
+| `late` | withdrawals not mined within `fee_patience_blocks` of their planning, or of the last rise in fees |
+| `fees_over_market` | all that we and the sponsor paid, over the cost of our transactions at their blocks' market rates |
+| `handover_blocks` | from activation to retirement |
+| `sweep_p99_blocks` | from activation until spends of 99% of the coins that the ledger then showed are mined |
+| `handover_vbytes`, `handover_overhead_vbytes`, `handover_fees` | the sweeps, splits and merges of that time: their size, their size beyond their inputs, and their satoshis |
+
+`custody bench decade` plays forty rotations under load, from 16 signers to 64, with amendments, pruning and dead operators, in about 15 minutes. It fails if a promise breaks, a request is refused, a founder is left, or the archive fails its audit.
+
+`custody bench recovery` stops every signer that can be spared, kills or wipes one more just before a snapshot, and times the next payout.
+
+## Profiles
+
+| `cargo simulate --profile` | `lab/chaos` | Plays |
+|---|---|---|
+| `thin-links` | `thin` | links of little capacity. Give new simulated seeds `--real-deadline` |
+| `hostile-ledger` | `hostile` | fee rises, evictions, pins, dust and slow blocks. Payouts must be mined within `fee_patience_blocks` of the last upset, handovers must end, and the reserve must last |
+| `greedy` | `greedy` | a member, replica, gateway, account and outsider that take all they can. No honest request may be refused. Waits grow over fourfold, against a target of two |
+| `braked` | `braked` | transfers, the outflow limit and pauses |
+| `amendments` | `amend` | faults around amendments |
+| `heirs` | `heirs` | a payment to the first key after all its holders have left |
+| `cut` | `cut` | the loss of the log |
+
+## What the checks cannot see
+
+The history checker misses a signature that was never submitted, unless a liar asked for it. The scan for secrets finds one only where it lies whole. Configurations and a Bitcoin node's JSON are not fuzzed.
+
 ## Constant time
+
+These compare our arithmetic with the libraries, time it, and run it under Valgrind. `CUSTODY_MIX_ARITHMETIC=1` gives a devnet's nodes each kind of arithmetic in turn. The quick tests run the vectors of BIPs 340, 341, 374 and 445.
 
 ```sh
 DIFFERENTIAL_ROUNDS=20000 cargo test --release -p threshold --lib -- differential hostile_hints
