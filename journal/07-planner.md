@@ -52,7 +52,7 @@ coin until the next rotation.
 
 ## Three remedies
 
-We first built `custody bench vault` ([what it plays](../docs/testing.md#the-vault-on-slow-ledgers)). Its time is virtual, so its figures
+We first built `custody bench vault` ([what it plays](../docs/testing.md#other-benchmarks)). Its time is virtual, so its figures
 depend on no machine. The first planner, with that benchmark, is `e64b598`.
 
 Each cell is the requests refused, or else the p99 wait, with seed 1. A *run on the bridge*, in which many depositors withdraw at once, is

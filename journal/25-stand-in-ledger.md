@@ -11,7 +11,7 @@ A ledger that is laxer than Core hides a bug until real money meets it. One that
 spends, ephemeral dust and package replacement are refused, not approximated (`f739e18`). So was version 3, until
 [payouts came to need it](08-raising-a-fee.md) (`d9c759a`). What the federation can run into is modelled in full: cluster limits (a
 recipient can pin a payout), packages (the remedy), and replacement (what a double spend would look like).
-[docs/ledger.md](../docs/ledger.md) lists the differences.
+[testing.md](../docs/testing.md#the-stand-in-for-bitcoin) lists the differences.
 
 Our prototypes settled how it verifies. With the `bitcoin` crate and one sighash cache for each transaction, an input takes 40 µs.
 `bitcoinconsensus` is quadratic, at 3.6 s for 1,700 inputs, and accepts a garbage taproot signature when it is given no spent outputs. But

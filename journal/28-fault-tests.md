@@ -116,7 +116,7 @@ a fee spike, but it always ended within 12 s, nothing kept an evicted transactio
 promises say only that a payout is *broadcast* in time, so a test that waited for the spike to end was satisfied.
 
 So we added a profile (`453ec3f`) with healthy members and hostile outsiders, which is held to
-[stricter guarantees](../docs/testing.md#a-hostile-ledger). Half of its rises in fees never end, and a split ends only when the handover
+[stricter guarantees](../docs/testing.md#fault-tests). Half of its rises in fees never end, and a split ends only when the handover
 has, so waiting a fault out does not pass.
 
 | Option | Verdict |

@@ -5,7 +5,7 @@
 At `7ebe2eb` one member could stop all settlement, one account could fill a gateway, and one gateway could keep a client. Every fault test
 passed all the same. Their faults were crashes, cuts and lies about *content*. None of them had a party that simply takes as much as it can.
 Each of those weaknesses has since got a fix and a regression test of its own. `custody chaos --profile greedy` asks what those cannot:
-whether the fixes hold together. [docs/testing.md](../docs/testing.md#greedy-parties) lists its attacks.
+whether the fixes hold together. [docs/testing.md](../docs/testing.md#fault-tests) lists its attacks.
 
 ## Where the attacks live
 

@@ -24,7 +24,7 @@ We built only the last, so the case against the others is an argument and not a 
 
 ## The choice
 
-**The top of the tree shows what holds coins** (`fbf9bb2`). `crates/` has production only, and [`lab/`](../lab/README.md) all that tests and
+**The top of the tree shows what holds coins** (`fbf9bb2`). `crates/` has production only, and [`lab/`](../docs/testing.md) all that tests and
 measures it. `crates/cli` has the production commands, and `lab/custody` adds five to them. One command was lost: `config new ledger` gave way to an example file.
 
 **`cargo production` builds a binary with no lab code and no test hook** (`3cf13dc`). The two hooks are now features that only the lab turns on. Cargo unites the

@@ -79,7 +79,7 @@ and does not save it. The price is 48% to 80% more overhead for each withdrawal,
 
 ### Among greedy parties
 
-These are [`custody chaos --profile greedy --seed N`](../docs/testing.md#greedy-parties) at `d9ec6fa`, for seeds 1 to 3. Each ran beside its control, with 16 vCPUs for each. Every run passed, and every honest withdrawal was accepted.
+These are [`custody chaos --profile greedy --seed N`](../docs/testing.md#fault-tests) at `d9ec6fa`, for seeds 1 to 3. Each ran beside its control, with 16 vCPUs for each. Every run passed, and every honest withdrawal was accepted.
 
 | | Five greedy parties | `--control` |
 |---|---|---|
@@ -190,7 +190,7 @@ mid-sweep, and their unsynced writes with it, no promise was broken and the wors
 ## Slow ledgers, and runs on the bridge
 
 `custody bench vault`, five seeds, in virtual time with ideal signers and a reserve of 800 BTC, from before the fixes of the numbered bugs. Each figure is the worst, and nothing was refused.
-[testing.md](../docs/testing.md#the-vault-on-slow-ledgers) describes the scenarios, and [the journal](07-planner.md) the designs that lost.
+[testing.md](../docs/testing.md#other-benchmarks) describes the scenarios, and [the journal](07-planner.md) the designs that lost.
 
 | Scenario | Requests | Batch interval | Wait p99 | Overhead, vB | Also |
 |---|---|---|---|---|---|

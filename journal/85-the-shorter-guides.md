@@ -47,21 +47,6 @@ With greedy parties on 16 idle vCPUs, seeds 1 to 3 of `d9ec6fa` had a worst p99 
 | `signers_unmeasured` | signers that did not answer at the end of the span, and so are missing from the signers' figures |
 | `schedule_lag_p99_ms`, `send_lag_*_ms` | how late the benchmark signed a request, and sent it. Both are part of the waits |
 
-`custody bench vault` plays the real state machine and sponsor in virtual time, with an ideal log and signers. Its scenarios run from fast blocks to a year of fee spikes, and start with 40,000 coins worth 8,000 BTC. Over five seeds, counts add up, and other figures are the worst.
-
-| Figure | Is |
-|---|---|
-| `correct` | every request got one answer, and every accepted one was paid once, exactly and in order; the old epoch retired; every transaction settled; the reserve was never below zero; and the books agree with the clients and with the ledger's coins |
-| `late` | withdrawals not mined within `fee_patience_blocks` of their planning, or of the last rise in fees |
-| `fees_over_market` | all that we and the sponsor paid, over the cost of our transactions at their blocks' market rates |
-| `handover_blocks` | from activation to retirement |
-| `sweep_p99_blocks` | from activation until spends of 99% of the coins that the ledger then showed are mined |
-| `handover_vbytes`, `handover_overhead_vbytes`, `handover_fees` | the sweeps, splits and merges of that time: their size, their size beyond their inputs, and their satoshis |
-
-`custody bench decade` plays forty rotations under load, from 16 signers to 64, with amendments, pruning and dead operators, in about 15 minutes. It fails if a promise breaks, a request is refused, a founder is left, or the archive fails its audit.
-
-`custody bench recovery` stops every signer that can be spared, kills or wipes one more just before a snapshot, and times the next payout.
-
 ## Profiles
 
 | `cargo simulate --profile` | `lab/chaos` | Plays |

@@ -1,91 +1,149 @@
 # Journal
 
-Each numbered file records one key decision: the problem and how we knew, the options with their figures and commits, what failed, what we
-guessed wrong, and whether the choice still stands. A design that we have since deleted appears as a losing option in its successor's file.
-[docs/](../docs) says how the system works now, [its glossary](../docs/architecture.md#glossary) defines our words, and
-[SECURITY.md](../SECURITY.md) states the five promises, P1 to P5.
+Each numbered file records one decision: the problem, the options with their figures, what failed, and what we guessed wrong. Entries keep the words and figures of their time, so the tables say which still stand. [docs/](../docs) describes the system as it is now, and [the glossary](../docs/architecture.md#glossary) its words.
 
-[bugs/](bugs/README.md) has a file for each numbered bug, with its cause, its fix and what that cost. [verification.md](verification.md) has what our own reviews and fault tests found, each with its fix, and every run. Nobody outside the
-project has audited this code. The longer diaries from which these files were made, with the figures of every single seed and the
-suspicions that our reviews disproved, are in this folder at commit `7ebe2eb`.
+[bugs/](bugs/README.md) has a file for each numbered bug. [verification.md](verification.md) has what our own reviews and fault tests found, and every run. Nobody outside the project has audited this code. The longer diaries behind the early entries are in this folder at commit `7ebe2eb`.
 
-| | Entry | The decision |
-|---|---|---|
-| 1 | [Signing](01-signing-scheme.md) | We wrote our own FROST3, because the libraries cost 3 to 160 times as much. |
-| 2 | [Curve arithmetic](02-curve-arithmetic.md) | We multiply eight points at a time where the processor can, and check in batches where it cannot. |
-| 3 | [Key generation](03-key-generation.md) | Dealings go on the log, anyone can judge a complaint, and absent members' shares are escrowed. |
-| 4 | [Operators and their keys](04-operators-and-keys.md) | Whatever leads to a signature reads the certified log, and signers' key files expire. |
-| 5 | [The state machine](05-state-machine.md) | One pure function of the log fixes every transaction, so signers have nothing to validate. |
-| 6 | [Rules and attestations](06-rules-and-attestations.md) | The rules have a version and a recording, and members attest their state in every report. |
-| 7 | [The planner](07-planner.md) | The vault is kept in even pieces, a sweep leaves 45% of its value free, and batches follow the ledger's pace. |
-| 8 | [Raising a fee](08-raising-a-fee.md) | No transaction is ever replaced, so each payout carries the money for two children: a cheap one at once, and a dear one late. |
-| 9 | [Reorganisations](09-deep-reorganisations.md) | The grace window ends at a height, and a deep reorganisation takes no credit back. |
-| 10 | [Seasoning](10-seasoning.md) | A deposit is credited at once, but is neither spent nor withdrawn until no rewind can take it away. |
-| 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, a held one is moved once, and one function says what the reserve may pay for. |
-| 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. |
-| 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. |
-| 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. |
-| 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation, and propose early. A standing leader was quicker, but lost to a censor. |
-| 16 | [The anchor and restarts](16-anchor-and-restarts.md) | A signer syncs one hash before it signs, and syncs no snapshot. |
-| 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log, and a signer signs its own. |
-| 18 | [What a peer may ask](18-what-a-peer-may-ask.md) | A peer may ask a signer for only as much work as the log has planned. |
-| 19 | [Coordinating payouts](19-coordinating-payouts.md) | Each key's committee has a lead in each region, and stand-bys step in by waves. |
-| 20 | [Scheduling sweeps](20-scheduling-sweeps.md) | Every member coordinates part of a sweep, and takes over another's once all but a few have finished theirs. |
-| 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's threads yield to a payout at once. Its nonces were made ahead, until bug 44. |
-| 22 | [The gateway's index](22-gateway-index.md) | The index is a prefix of the log that never syncs, and the API refuses what it does not understand. |
-| 23 | [The client and overload](23-client-and-overload.md) | A client sends each request to all its gateways and keeps a fixed window, and a gateway shares its room fairly among accounts. |
-| 24 | [The cost of a request](24-cost-of-a-request.md) | Every node checks every request, in batches, and blocks grow under a heavy load. |
-| 25 | [The stand-in ledger](25-stand-in-ledger.md) | Our ledger refuses what it does not model, so that it hides no bug. |
-| 26 | [Measuring waits](26-measuring-waits.md) | A wait runs from a request's scheduled time to the ledger's timestamp, and a refusal waits for ever. |
-| 27 | [Real machines and regions](27-real-machines.md) | We measure with a machine for each node, and imitate that network on one host. |
-| 28 | [Fault tests](28-fault-tests.md) | A simulator, chaos, fuzzers and two checkers test the promises, and each check is shown to fail. |
-| 29 | [What a statement is bound to](29-what-a-statement-is-bound-to.md) | Every statement ends with a hash of what its author was looking at, so no copy counts on another log. |
-| 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. |
-| 31 | [Prices](31-prices.md) | Each user pays for the vbytes that it adds, and whoever makes a coin pays for spending it. |
-| 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. |
-| 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. |
-| 34 | [Pinning the rules](34-pinning-the-rules.md) | The recording has a digest of every history that the state machine's tests play, and mutants show what it misses. |
-| 35 | [Four regions](35-four-regions.md) | We measure on the budget that founders get, trace each miss to its cause, and tune nothing for the benchmark's one ledger. |
-| 36 | [Volumes](36-volumes.md) | A vote ends the log's bulletin and opens another, with other replicas, parameters or rules, so consensus never has to change its members. |
-| 37 | [Upgrades, and ten years in one run](37-upgrades-and-the-decade.md) | A process that needs rules that it lacks replaces itself with the release that has them, and custodians rehearse that before they vote. |
-| 38 | [Archives and pruning](38-archives-and-pruning.md) | Finished volumes go to a folder that every reader prefers, and only a replica's own operator prunes, with that folder in reach. |
-| 39 | [Bookmarks](39-bookmarks.md) | A new node starts from a verified snapshot beside the genesis file, and a gateway that does so says what it lacks. |
-| 40 | [Transfers](40-transfers.md) | A transfer is a request that pays an account's memo, and costs no less than a withdrawal, or than a deposit if it opens an account. |
-| 41 | [The brake](41-the-brake.md) | A withdrawal must leave as much of the outflow limit as its account has lately taken, and n − t + 1 signers' votes pause all acceptance. |
-| 42 | [Proofs for depositors and auditors](42-proofs-for-depositors.md) | Members name a chain of sheets in the reports that they post anyway, so a depositor needs only the genesis file to check a gateway. |
-| 43 | [From rules 2 to rules 3](43-rules-3.md) | The upgrade is tested from the real release, one struct reads the old bytes and writes the new, and an owner is never guessed from memos. |
-| 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. |
-| 45 | [Members confirm](45-members-confirm.md) | A signer syncs each block and says so unasked, replicas relay that and polls, and a gateway holds a block until t members have it. |
-| 46 | [Acting on what is confirmed](46-acting-on-what-is-confirmed.md) | Both committees confirm until the old one has reported the activation, and a member signs early only where its signature confirms the block. |
-| 47 | [Hooks, turns and parts](47-hooks-and-payouts.md) | Every transaction has an output from which anyone can raise its fee, so the reserve insures nothing. Payouts are signed in turn, and large withdrawals are paid in parts. |
-| 48 | [Reshaping](48-reshaping.md) | Sweeps, splits and merges are one operation, which waits for cheap fees unless its coins are valuable, and leaves the pieces free for payouts. |
-| 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. |
-| 50 | [Sponsors](50-sponsors.md) | A sponsor finds its wallet and even its waiting children again from its key and the ledger, and splits its coins both ahead and on demand. |
-| 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. |
-| 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. |
-| 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. |
-| 54 | [What rules 3 cost](54-what-rules-3-cost.md) | The main job's wait has doubled, untuned. This is the baseline for the work on speed. |
-| 55 | [The cut](55-the-cut.md) | The cut block is named by what custodians sign, no count of members spans two terms, and the operator with the highest anchor makes the draft. |
-| 56 | [The cut in a node](56-the-cut-in-a-node.md) | Each reader makes the cut block from a file that also holds the blocks before it, and a node takes it by starting anew. |
-| 57 | [The plain restart](57-the-plain-restart.md) | A starting replica asks the members how far the log went, and waits for the last replica only if their folders and its own are empty or copies. |
-| 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. |
-| 59 | [Numbered addresses](59-numbered-addresses.md) | Address n is K + n·G, one table of half the numbers finds it under every key, and an agreed block remembers what was watched. |
-| 60 | [Statements, search, and addresses in the client](60-books.md) | Lines are worked out backwards from the state, so they reach past an upgrade, and a statement checks its own sums. |
-| 61 | [Accounts in pages](61-pages.md) | Accounts are numbered as they come, so keys, balances and owners are arrays in pages that snapshots share. |
-| 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. |
-| 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. |
-| 64 | [Where a payout waits](64-waits.md) | A sweep gets one thread that rests on a busy host, and a payout waits for a poll and not for a silent member. Two long stalls are unexplained. |
-| 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. |
-| 66 | [Rare failures of the log](66-rare-failures-of-the-log.md) | Random pauses of single threads found a deadlock that plain repeats had missed. |
-| 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. |
-| 69 | [A queue of full batches](69-a-queue-of-full-batches.md) | A burst waits for its turns and is not deferred. With a leader lost, the log cannot meet 800 ms. |
-| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. The log can stand still for seconds when a provider is lost. |
-| 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. |
-| 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. |
-| 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. |
-| 71 | [The hard case](71-the-hard-case.md) | It is correct. A sweep that advances is not stuck, and a long backlog is reviewed seldom. On one host the arithmetic alone rules out 50 s. |
-| 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. That is a patch, and not in yet. |
-| 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. |
-| 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. |
-| 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. |
-| 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. |
+## Keys and signatures
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 1 | [Signing](01-signing-scheme.md) | We wrote our own FROST3, because the libraries cost 3 to 160 times as much. | Yes |
+| 2 | [Curve arithmetic](02-curve-arithmetic.md) | We multiply eight points at a time where the processor can, and check in batches where it cannot. | Yes; 65 adds other processors |
+| 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. | Yes |
+| 3 | [Key generation](03-key-generation.md) | Dealings go on the log, anyone can judge a complaint, and absent members' shares are escrowed. | Yes |
+| 4 | [Operators and their keys](04-operators-and-keys.md) | Whatever leads to a signature reads the certified log, and signers' key files expire. | Yes |
+| 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. | Yes |
+
+## The rules and their upgrades
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 5 | [The state machine](05-state-machine.md) | One pure function of the log fixes every transaction, so signers have nothing to validate. | Yes |
+| 6 | [Rules and attestations](06-rules-and-attestations.md) | The rules have a version and a recording, and members attest their state in every report. | Yes |
+| 29 | [What a statement is bound to](29-what-a-statement-is-bound-to.md) | Every statement ends with a hash of what its author was looking at, so no copy counts on another log. | Yes |
+| 34 | [Pinning the rules](34-pinning-the-rules.md) | The recording has a digest of every history that the state machine's tests play, and mutants show what it misses. | Yes |
+| 36 | [Volumes](36-volumes.md) | A vote ends the log's bulletin and opens another, with other replicas, parameters or rules, so consensus never has to change its members. | Yes; 55 adds the cut |
+| 37 | [Upgrades, and ten years in one run](37-upgrades-and-the-decade.md) | A process that needs rules that it lacks replaces itself with the release that has them, and custodians rehearse that before they vote. | Yes |
+| 43 | [From rules 2 to rules 3](43-rules-3.md) | The upgrade is tested from the real release, one struct reads the old bytes and writes the new, and an owner is never guessed from memos. | Yes |
+
+## Coins and fees
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 7 | [The planner](07-planner.md) | The vault is kept in even pieces, a sweep leaves 45% of its value free, and batches follow the ledger's pace. | Partly; 48 replaced sweeps and splits |
+| 8 | [Raising a fee](08-raising-a-fee.md) | No transaction is ever replaced, so each payout carries the money for two children: a cheap one at once, and a dear one late. | No; 47 and 50 replaced it |
+| 31 | [Prices](31-prices.md) | Each user pays for the vbytes that it adds, and whoever makes a coin pays for spending it. | Partly; 47 changed the prices |
+| 47 | [Hooks, turns and parts](47-hooks-and-payouts.md) | Every transaction has an output from which anyone can raise its fee, so the reserve insures nothing. Payouts are signed in turn, and large withdrawals are paid in parts. | Yes |
+| 48 | [Reshaping](48-reshaping.md) | Sweeps, splits and merges are one operation, which waits for cheap fees unless its coins are valuable, and leaves the pieces free for payouts. | Yes |
+| 50 | [Sponsors](50-sponsors.md) | A sponsor finds its wallet and even its waiting children again from its key and the ledger, and splits its coins both ahead and on demand. | Yes |
+
+## Deposits and accounts
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 9 | [Reorganisations](09-deep-reorganisations.md) | The grace window ends at a height, and a deep reorganisation takes no credit back. | Yes |
+| 10 | [Seasoning](10-seasoning.md) | A deposit is credited at once, but is neither spent nor withdrawn until no rewind can take it away. | Yes |
+| 11 | [Dust](11-dust.md) | A deposit that cannot pay for its input is held, a held one is moved once, and one function says what the reserve may pay for. | Partly; 47 changed the reserve, and 63 floods of dust |
+| 40 | [Transfers](40-transfers.md) | A transfer is a request that pays an account's memo, and costs no less than a withdrawal, or than a deposit if it opens an account. | Yes |
+| 41 | [The brake](41-the-brake.md) | A withdrawal must leave as much of the outflow limit as its account has lately taken, and n − t + 1 signers' votes pause all acceptance. | Yes |
+| 59 | [Numbered addresses](59-numbered-addresses.md) | Address n is K + n·G, one table of half the numbers finds it under every key, and an agreed block remembers what was watched. | Yes |
+| 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. | Yes |
+
+## The log
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. | Yes |
+| 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. | Partly; 57 replaced restarts |
+| 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. | Yes |
+| 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation, and propose early. A standing leader was quicker, but lost to a censor. | Yes |
+| 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. | Yes |
+| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. The log can stand still for seconds when a provider is lost. | Yes |
+
+## Confirmation and recovery
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 16 | [The anchor and restarts](16-anchor-and-restarts.md) | A signer syncs one hash before it signs, and syncs no snapshot. | Partly; 45 syncs whole blocks |
+| 17 | [Trusting a snapshot](17-trusting-a-snapshot.md) | A wiped node believes only a snapshot that the committee in charge signed on the log, and a signer signs its own. | Yes |
+| 39 | [Bookmarks](39-bookmarks.md) | A new node starts from a verified snapshot beside the genesis file, and a gateway that does so says what it lacks. | Yes |
+| 45 | [Members confirm](45-members-confirm.md) | A signer syncs each block and says so unasked, replicas relay that and polls, and a gateway holds a block until t members have it. | Yes |
+| 46 | [Acting on what is confirmed](46-acting-on-what-is-confirmed.md) | Both committees confirm until the old one has reported the activation, and a member signs early only where its signature confirms the block. | Yes |
+| 55 | [The cut](55-the-cut.md) | The cut block is named by what custodians sign, no count of members spans two terms, and the operator with the highest anchor makes the draft. | Yes |
+| 56 | [The cut in a node](56-the-cut-in-a-node.md) | Each reader makes the cut block from a file that also holds the blocks before it, and a node takes it by starting anew. | Yes |
+| 57 | [The plain restart](57-the-plain-restart.md) | A starting replica asks the members how far the log went, and waits for the last replica only if their folders and its own are empty or copies. | Yes |
+
+## Disks and growth
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 38 | [Archives and pruning](38-archives-and-pruning.md) | Finished volumes go to a folder that every reader prefers, and only a replica's own operator prunes, with that folder in reach. | Partly; 62 prunes automatically |
+| 61 | [Accounts in pages](61-pages.md) | Accounts are numbered as they come, so keys, balances and owners are arrays in pages that snapshots share. | Yes |
+| 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. | Yes |
+
+## Signers
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 18 | [What a peer may ask](18-what-a-peer-may-ask.md) | A peer may ask a signer for only as much work as the log has planned. | Yes |
+| 19 | [Coordinating payouts](19-coordinating-payouts.md) | Each key's committee has a lead in each region, and stand-bys step in by waves. | Partly; 49 signs in turn |
+| 20 | [Scheduling sweeps](20-scheduling-sweeps.md) | Every member coordinates part of a sweep, and takes over another's once all but a few have finished theirs. | Yes |
+| 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's threads yield to a payout at once. Its nonces were made ahead, until bug 44. | Partly; bug 44 and 64 changed it |
+| 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. | Yes |
+
+## Gateways and clients
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 22 | [The gateway's index](22-gateway-index.md) | The index is a prefix of the log that never syncs, and the API refuses what it does not understand. | Yes |
+| 23 | [The client and overload](23-client-and-overload.md) | A client sends each request to all its gateways and keeps a fixed window, and a gateway shares its room fairly among accounts. | Yes |
+| 42 | [Proofs for depositors and auditors](42-proofs-for-depositors.md) | Members name a chain of sheets in the reports that they post anyway, so a depositor needs only the genesis file to check a gateway. | Yes |
+| 51 | [Wrong answers at the surface](51-wrong-answers.md) | Quotes, reports of cover, motions, help and `expired` each ask the one place that knows, or say that they cannot tell. | Yes |
+| 60 | [Statements, search, and addresses in the client](60-books.md) | Lines are worked out backwards from the state, so they reach past an upgrade, and a statement checks its own sums. | Yes |
+
+## Operating
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. | Yes |
+| 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. | Yes |
+| 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. | Yes |
+
+## Speed
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 24 | [The cost of a request](24-cost-of-a-request.md) | Every node checks every request, in batches, and blocks grow under a heavy load. | Yes; 73 has later figures |
+| 26 | [Measuring waits](26-measuring-waits.md) | A wait runs from a request's scheduled time to the ledger's timestamp, and a refusal waits for ever. | Yes |
+| 27 | [Real machines and regions](27-real-machines.md) | We measure with a machine for each node, and imitate that network on one host. | The method does; 86 has later figures |
+| 35 | [Four regions](35-four-regions.md) | We measure on the budget that founders get, trace each miss to its cause, and tune nothing for the benchmark's one ledger. | The method does; 77 has later figures |
+| 52 | [Five providers](52-five-providers.md) | The benchmark loses a provider by cutting its links, and times acknowledgements and reads on a schedule. | Yes |
+| 54 | [What rules 3 cost](54-what-rules-3-cost.md) | The main job's wait has doubled, untuned. This is the baseline for the work on speed. | No; 77 has later figures |
+| 64 | [Where a payout waits](64-waits.md) | A sweep gets one thread that rests on a busy host, and a payout waits for a poll and not for a silent member. Two long stalls are unexplained. | Partly; 72 changed the sweep's pace |
+| 69 | [A queue of full batches](69-a-queue-of-full-batches.md) | A burst waits for its turns and is not deferred. With a leader lost, the log cannot meet 800 ms. | Yes |
+| 71 | [The hard case](71-the-hard-case.md) | It is correct. A sweep that advances is not stuck, and a long backlog is reviewed seldom. On one host the arithmetic alone rules out 50 s. | Yes |
+| 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. | Yes |
+| 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. | Yes |
+| 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. | Yes |
+
+## Testing
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 25 | [The stand-in ledger](25-stand-in-ledger.md) | Our ledger refuses what it does not model, so that it hides no bug. | Yes |
+| 28 | [Fault tests](28-fault-tests.md) | A simulator, chaos, fuzzers and two checkers test the promises, and each check is shown to fail. | Yes |
+| 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. | Yes |
+| 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. | Yes |
+| 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. | Yes |
+| 66 | [Rare failures of the log](66-rare-failures-of-the-log.md) | Random pauses of single threads found a deadlock that plain repeats had missed. | Yes |
+| 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. | Yes |
+| 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. | Yes |
+
+## The project
+
+| | Entry | The decision | Does it stand? |
+|---|---|---|---|
+| 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. | Yes |
+| 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. | Yes |
+| 85 | [The shorter guides](85-the-shorter-guides.md) | Each page serves one reader, and leaves out what the program itself says. | Yes |

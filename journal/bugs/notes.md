@@ -100,7 +100,7 @@ Five more of some 49,000 new runs of the simulator fail in such ways, and [the l
 **A handover makes it worse than our first fix did.** An independent tester undid three payouts and a handover. With sweeps that wait, all three were mined in one block. As built, none was in 40 blocks at 50 sat/vB.
 The undone sweep does get a child, which our stand-in ledger takes. But it bids for the sweep and itself alone, so the package with the payouts was mined only once the market had fallen to 44 sat/vB, or to 28 with 25 payouts.
 We did not try a child that bids for all undone ancestors, because BIP 431 allows no such child. Whatever descends from an unmined transaction of version 3 must be of version 3, and may have only one unmined ancestor. This child has at least two.
-The stand-in takes it only because it [compares versions with parents alone](../../docs/ledger.md), and we could not test which releases of Core do the same. So the rule would spend more of the reserve, beyond what a sweep's outputs are sized for, on a child that may never be relayed, and would still fail at the cluster limit.
+The stand-in takes it only because it [compares versions with parents alone](../../docs/testing.md#the-stand-in-for-bitcoin), and we could not test which releases of Core do the same. So the rule would spend more of the reserve, beyond what a sweep's outputs are sized for, on a child that may never be relayed, and would still fail at the cluster limit.
 That is given up (`known_bug_17_an_undone_sweeps_child_pays_for_the_undone_payouts_above_it`). We keep the regression, since the first fix slowed every rotation that flees a leak.
 
 **The stranded payout.** Waiting until a conflicting spend of the depositor's has seasoned does not make it safe to pay again. There may be none, as in the test, and this bug begins with a reorganisation that undid a seasoned block.
