@@ -311,7 +311,7 @@ half an hour before it, on a crowded host. Where a script was stale, the row nam
 
 ## The promises under rules 3
 
-A second reader, who wrote none of the product, compared [the list](../lab/promises/PROMISES.md) and the README with those of `e6a74625`. [The entry on the checkers](53-checking-the-new-fees.md#promises) has the rows that the fees restated.
+A second reader, who wrote none of the product, compared [the list](../lab/outside/PROMISES.md) and the README with those of `e6a74625`. [The entry on the checkers](53-checking-the-new-fees.md#promises) has the rows that the fees restated.
 
 | Id | What changed | Verdict |
 |---|---|---|
@@ -468,7 +468,7 @@ From its second time it also includes the tests with 64 signers and liars, and t
 | `d9ec6fa` | 15 runs of `custody bench handover`, in turn with 10 of `7ebe2eb` and 3 of `0d1fd4a`, and seeds 1 to 3 of the greedy profile with their controls, on 32 idle vCPUs without IFMA | All kept every promise, and nothing was refused. Overhead, 128 signers, the log's bytes and the waits among greedy parties [**miss** their targets](77-earlier-series.md#on-one-host-without-ifma) |
 | `71b9805`, `bc88275` | Six more handovers with a machine for each node in four regions: at 100 and 20 Mbit/s, and on slow disks | No promise was broken, and nothing was refused. One of three at 20 Mbit/s, and the newer code on slow disks, [**missed** their targets](77-earlier-series.md#a-machine-for-each-node) |
 | `737b0e5` | `.ci/run`, whole, with dependencies already built | All passed, in 26 minutes |
-| `d894cfd` | [The check of promises](../lab/promises/check/README.md), `storm`, seed 101, by a reader who had not written the code. This and the next three ran on four vCPUs of a busy host, with their data in memory | **Broke** U1 (40 of 5,579 reads; bug 18) and B14 (3 of 5 activations; bug 9) |
+| `d894cfd` | [The check of promises](../lab/outside/README.md), `storm`, seed 101, by a reader who had not written the code. This and the next three ran on four vCPUs of a busy host, with their data in memory | **Broke** U1 (40 of 5,579 reads; bug 18) and B14 (3 of 5 activations; bug 9) |
 | `d894cfd` | The same, `market`, seed 102 | **Broke** U1 (bug 18), B14 (bug 9), and M12 and M14: the reserve fell to −0.28 BTC, and requests were refused as `reserve_low` (bug 10). M9 had no evidence |
 | `d894cfd` | The same, `amnesia`, seed 103 | The log **forked** (bug 1), nodes exited, and nothing settled at the end. That **broke** 20 promises: U1, B2 to B4, B6, B11, B13, A11, A13, A16, M4, M8, M17, H1, H5, H6, L5, R1, R2 and R8. Some of those checks only lacked a final history. We did not trace each |
 | `d894cfd` | The same, `calm` for 40 s, seed 104, with `--tamper` | Nothing was broken, and each of the 63 checks noticed its falsification. L3 had no evidence |
@@ -859,7 +859,7 @@ The same reader fixed [bug 200](bugs/200-a-vanished-committee-looked-present.md)
 
 ## The promises after the cut, bequests, addresses and pruning
 
-A reader who wrote none of the product compared [the list](../lab/promises/PROMISES.md) with the release's and with the designs, and taught the check from the documents and the gateway's schema.
+A reader who wrote none of the product compared [the list](../lab/outside/PROMISES.md) with the release's and with the designs, and taught the check from the documents and the gateway's schema.
 
 | Id | What changed | Verdict |
 |---|---|---|

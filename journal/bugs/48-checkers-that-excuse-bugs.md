@@ -4,7 +4,7 @@
 
 **Found by:** the independent reader who listed the promises, and independent testers of fresh seeds and of the money rules, at `d894cfd`.
 
-**How it showed.** Sixteen limits and exceptions had each come after a failing run: X1 to X16 in [the list of promises](../../lab/promises/PROMISES.md), which describes them. Later readers found more.
+**How it showed.** Sixteen limits and exceptions had each come after a failing run: X1 to X16 in [the list of promises](../../lab/outside/PROMISES.md), which describes them. Later readers found more.
 
 **Cause.** When a run failed and the system had no ready fix, the check or the promise was narrowed to fit.
 

@@ -9,9 +9,9 @@ import shutil
 import bulletin
 from bitcoin import bech32, random_destination
 from clients import KINDS, Account, path_for, uuid7
-from devnet import now_ms, until
+from devnet import now_ms, say, until
 from priced import Priced, Shoppers
-from scenario import Scenario, decided, say
+from scenario import Scenario, decided
 
 LIMIT, MIN_DEPOSIT = 60_000_000, 36_580
 TRANSFERS = {"transfer": 16, "opening": 2, "thin": 2, "spendthrift": 4, "oneself": 1, "nobody": 1, "shared_id": 3}

@@ -43,6 +43,18 @@ def path_of(request):
     return "{}/{account}/{id}".format(path_for(request), **request)
 
 
+async def ask_head(replica, namespace, patience_s):
+    """A replica's answer, and the row for it. `replica` is as in the genesis file."""
+    challenge, sent = os.urandom(16), now_ms()
+    async with asyncio.timeout(patience_s):
+        answers, requests = await asyncio.open_connection(*replica["client_address"].split(":"))
+        with contextlib.closing(requests):
+            requests.write(bulletin.ask_head(namespace, challenge))
+            frame = await answers.readexactly(int.from_bytes(await answers.readexactly(4)))
+    asked = {"node": replica["name"], "key": replica["key"], "namespace": namespace.hex(), "challenge": challenge.hex()}
+    return frame, asked | {"hex": frame.hex(), "sent": sent, "received": now_ms()}
+
+
 class Clients:
     kinds = KINDS
 
@@ -150,19 +162,13 @@ class Clients:
             await asyncio.sleep(0.5)
 
     async def ask_for_heads(self, replica):
-        """`replica` is as in the genesis file. One that is down or paused gives no answer, and that is all."""
+        """A replica that is down or paused gives no answer, and that is all."""
         while True:
             namespace = self.net.namespaces[-1]
             with contextlib.suppress(OSError, EOFError):
-                challenge = os.urandom(16)
-                async with asyncio.timeout(5):
-                    answers, requests = await asyncio.open_connection(*replica["client_address"].split(":"))
-                    with contextlib.closing(requests):
-                        requests.write(bulletin.ask_head(namespace, challenge))
-                        frame = await answers.readexactly(int.from_bytes(await answers.readexactly(4)))
-                asked = {"key": replica["key"], "namespace": namespace.hex(), "challenge": challenge.hex()}
+                frame, row = await ask_head(replica, namespace, 5)
                 if self.net.namespaces[0] == namespace or frame[0] != 0x85:  # It may yet lack a later volume.
-                    self.net.record("head", **asked, hex=frame.hex(), received=now_ms())
+                    self.net.record("head", **row)
             await asyncio.sleep(0.2)
 
     async def learn_epochs(self, gateway):

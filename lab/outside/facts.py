@@ -1,48 +1,34 @@
 """A record, indexed. What comes from the ledger or the log is read by our own code; the rest are claims."""
 
-import tomllib
 from bisect import bisect_right
 from collections import defaultdict
 from functools import cached_property
 from itertools import groupby, product
 from types import SimpleNamespace
 
-import bitcoin
-import bulletin
 import memos
 import numbered
+from record import HOOK, Record
 
 # The position of what did not happen.
 NEVER = 2**62
-# The last output of each of the federation's transactions: BIP 433's pay-to-anchor.
-HOOK = (240, bytes.fromhex("51024e73"))
 
 
 def is_sponsor(user):
     return user[0] == "p" and user[1:].isdigit()
 
 
-class Facts:
+class Facts(Record):
     def __init__(self, rows):
-        self.rows = defaultdict(list)
-        for row in rows:
-            self.rows[row["kind"]].append(row)
-        (setup,) = self.rows["setup"]
-        self.opening, self.genesis = setup["opening"], tomllib.loads(setup["genesis"])
-        self.profile, self.is_attached = setup["profile"], setup["attached"]
-        self.federation = bitcoin.sha256(setup["genesis"].encode())
+        super().__init__(rows)
+        self.opening, self.profile, self.is_attached = (self.setup[key] for key in ("opening", "profile", "attached"))
         self.params = SimpleNamespace(**self.genesis["params"])
-        self.replicas = tuple(bytes.fromhex(replica["key"]) for replica in self.genesis["replicas"])
-        self.requests = self.rows["request"]
         self.events = self.rows["events"][0]["items"]
         self.epochs, self.ceremonies = (self.last(f"/v1/{name}")["items"] for name in ("epochs", "ceremonies"))
         self.epoch_of, self.number_of = {}, {}
         for epoch, number in product(self.epochs, range(numbered.WATCHED + 1)):
             script = numbered.script_at(epoch["group_key"], number)
             self.epoch_of[script], self.number_of[script] = epoch, number
-
-    def reads(self, prefix, statuses=(200,)):
-        return [row for row in self.rows["read"] if row["path"].startswith(prefix) and row["status"] in statuses]
 
     def last(self, path):
         return self.reads(path)[-1]["body"]
@@ -57,21 +43,9 @@ class Facts:
         return [epoch for epoch in self.epochs if epoch["activated_at"] <= position][-1]
 
     @staticmethod
-    def time_of(request):
-        return int(request["id"].replace("-", "")[:12], 16)
-
-    @staticmethod
     def payee_of(request):
         """None for a withdrawal."""
         return request["script"][10:] if request["script"].startswith("6a234c4c01") else None
-
-    @cached_property
-    def volumes(self):
-        return bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas)[0]
-
-    @cached_property
-    def log(self):
-        return dict(bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas)[1])
 
     def volume_at(self, position):
         """The number of the volume that holds this block. What is read after a block is of the next one's."""
@@ -81,15 +55,6 @@ class Facts:
         amendments = (volume.proposal.amendment for volume in self.volumes[1:] if volume.base < position)
         changes = {name: value for amendment in amendments for name, value in amendment.params.items()}
         return SimpleNamespace(**vars(self.params) | changes)
-
-    @cached_property
-    def entries(self):
-        """The log's entries by kind, in order."""
-        entries = defaultdict(list)
-        for block in self.log.values():
-            for entry in block.entries:
-                entries[entry.kind].append(entry)
-        return entries
 
     def committee(self, ceremony):
         """Its cards, from the genesis file or from its proposal on the log."""
@@ -102,29 +67,9 @@ class Facts:
     def ceremony_of(self, epoch):
         return next(each for each in self.ceremonies if (each["epoch"], each["phase"]) == (epoch, "activated"))
 
-    @cached_property
-    def chain(self):
-        """Each height's hash and transactions, on the branch that won."""
-        return [bitcoin.block(row["hex"]) for row in self.rows["block"]]
-
-    @cached_property
-    def mined(self):
-        return [(height, each) for height, (_, transactions) in enumerate(self.chain) for each in transactions]
-
-    @cached_property
-    def submitted(self):
-        return [(row, bitcoin.transaction(row["hex"])) for row in self.rows["submission"]]
-
-    @cached_property
-    def seen(self):
-        return {each.txid: each for _, each in self.submitted + self.mined}
-
-    def output(self, coin):
-        return self.seen[coin[0]].outputs[coin[1]]
-
     def parent_of(self, child):
         """The transaction whose hook this one spends, if any."""
-        return next((self.seen[coin[0]] for coin in child.inputs if self.output(coin) == HOOK), None)
+        return next((self.seen[coin[0]] for coin in child.inputs if self.outputs[coin] == HOOK), None)
 
     @cached_property
     def children(self):
@@ -134,19 +79,6 @@ class Facts:
             if row["accepted"] and is_sponsor(row["user"]) and (parent := self.parent_of(child)):
                 children[parent.txid].append((child, row["unix_us"] / 1000))
         return children
-
-    @cached_property
-    def coins(self):
-        """Every output to a federation address that the ledger ever saw."""
-        return {
-            (transaction.txid, vout): output
-            for transaction in self.seen.values()
-            for vout, output in enumerate(transaction.outputs)
-            if output[1] in self.epoch_of
-        }
-
-    def is_ours(self, transaction):
-        return any(coin in self.coins for coin in transaction.inputs)
 
     @cached_property
     def signed(self):
@@ -198,10 +130,6 @@ class Facts:
     def settled_at(self):
         return {event["height"]: event["position"] for event in self.happened("block_settled")}
 
-    @cached_property
-    def mined_at(self):
-        return {transaction.txid: height for height, transaction in self.mined}
-
     def settlement_of(self, txid):
         return self.settled_at.get(self.mined_at.get(txid), NEVER)
 
@@ -216,10 +144,6 @@ class Facts:
     @cached_property
     def planned_at(self):
         return {event["transaction"]["txid"]: event["position"] for event in self.happened("planned")}
-
-    def fee(self, transaction):
-        spent = sum((self.coins.get(coin) or self.output(coin))[0] for coin in transaction.inputs)
-        return spent - sum(amount for amount, _ in transaction.outputs)
 
     @cached_property
     def held(self):
@@ -274,15 +198,9 @@ class Facts:
             for vout, (amount, script) in enumerate(transaction.outputs):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
-                number, last = self.number_of[script], epoch["last_grace_height"]
+                number = self.number_of[script]
                 memo, unowned = (owner_of.get(number), "no_memo") if number else owners[vout]
-                reasons = {
-                    "coinbase": transaction.is_coinbase(),
-                    "late": last is not None and height > last,
-                    unowned: memo is None,
-                    "dust": memo != "reserve" and amount < self.params.min_deposit,
-                }
-                reason = next((reason for reason, applies in reasons.items() if applies), None)
+                reason = self.hold_reason(transaction, vout, height, memo, unowned)
                 if reason or memo != "reserve":
                     place = {"txid": transaction.txid, "vout": vout, "epoch": epoch["epoch"], "number": number, "height": height}
                     fate = {"status": "held" if reason else "credited", "reason": reason}

@@ -8,11 +8,11 @@ import tomllib
 
 from bitcoin import bech32
 from clients import Account
-from devnet import now_ms, until
+from devnet import now_ms, say, until
 from miner import NOBODY
 from outsiders import MAX_FEE_RATE, Outsiders
 from partition import Partition
-from scenario import Scenario, say
+from scenario import Scenario
 
 SEASONING_BLOCKS = 4
 # The documents' three-block rule does not count a block that comes within 1.5 s of the one before.

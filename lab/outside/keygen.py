@@ -78,3 +78,16 @@ def derive(dealings, context, threshold, size):
     shares = [evaluate(terms, x) for x in range(1, size + 1)]
     internal = x_only(terms[0])
     return transcript, internal, x_only(PublicKey(b"\x02" + internal).add(tagged("TapTweak", internal))), shares
+
+
+def ready(proofs: list[tuple], transcript: bytes, shares: list) -> set[int]:
+    """The members whose proofs of their shares verify."""
+    return {
+        index
+        for index, it in proofs
+        if verifies(x_only(shares[index]), digest("share-proof", transcript + index.to_bytes(4) + it.observation), it.signature)
+    }
+
+
+def has_signed(proofs: list[tuple], transcript: bytes, key: bytes) -> bool:
+    return any(verifies(key, digest("group-proof", transcript), proof.signature) for _, proof in proofs)

@@ -63,9 +63,12 @@ class Miner:
         """Replaces the last `count` blocks, fewer than the depth, with blocks of new deposits alone."""
         async with self.lock:
             self.net.record("fault", action="reorganise", nodes=[], sent=now_ms(), tip=self.tip, count=count)
-            self.tip -= count
-            await self.net.rpc("invalidateblock", await self.net.rpc("getblockhash", self.tip + 1))
-            if evict:
-                await self.net.rpc("sim_evict", None)
-            for _ in range(count):
-                await self.mine("generateblock", NOBODY, await self.pay(broadcast=False))
+            await self.replace_blocks(count, evict)
+
+    async def replace_blocks(self, count, evict):
+        self.tip -= count
+        await self.net.rpc("invalidateblock", await self.net.rpc("getblockhash", self.tip + 1))
+        if evict:
+            await self.net.rpc("sim_evict", None)
+        for _ in range(count):
+            await self.mine("generateblock", NOBODY, await self.pay(broadcast=False))

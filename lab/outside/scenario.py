@@ -1,6 +1,7 @@
 """The first step: load, rotations and faults on a new devnet, written down. It judges nothing."""
 
 import asyncio
+import contextlib
 import functools
 import hashlib
 import itertools
@@ -8,15 +9,12 @@ import json
 import random
 import re
 import shlex
-import sys
 import tomllib
 import traceback
 
-import aiohttp
-
 from bitcoin import random_destination
 from clients import Clients, path_of, uuid7
-from devnet import Attached, Devnet, now_ms, until
+from devnet import Attached, Devnet, now_ms, recording, say, until
 from faults import Faults
 from miner import Miner
 from numbered import Openers
@@ -25,24 +23,12 @@ from numbered import Openers
 LIFETIME_S = 20
 
 
-async def record(scenario, options, folder, path):
-    with open(path, "w") as file:
-
-        def write(kind, **row):
-            file.write(json.dumps({"kind": kind, **row}) + "\n")
-            return row
-
-        async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), read_bufsize=2**22) as http:
-            net = (Attached if options.attach else Devnet)(options.custody, folder / "net", http, write)
-            try:
-                play = scenario(options, net)
-                await (play.init(folder) if options.init else play.play(folder))
-            finally:
-                net.close()
-
-
-def say(text):
-    print(f"  {text}", file=sys.stderr, flush=True)
+async def record(scenario, options, folder):
+    async with recording(folder) as (http, write):
+        net = (Attached if options.attach else Devnet)(options.custody, folder / "net", http, write)
+        with contextlib.closing(net):
+            play = scenario(options, net)
+            await (play.init(folder) if options.init else play.play(folder))
 
 
 async def decided(exchange):
@@ -96,8 +82,6 @@ class Scenario:
         opening |= {account.key: 150_000 for account in self.clients.poor}
         if self.whale_percent:
             opening[self.clients.giant.key] = sum(coins) * self.whale_percent // 100
-        (folder / "coins").write_text("".join(f"{coin}\n" for coin in coins))
-        (folder / "balances").write_text("".join(f"{key},{amount}\n" for key, amount in opening.items()))
         words = f"""--signers {options.signers} --spares {options.replace * options.rotations}
             --replicas {options.replicas} --spare-replicas {self.spare_replicas} --gateways {options.gateways}
             --set confirmation_depth={options.depth}
@@ -105,7 +89,7 @@ class Scenario:
             --set phase_deadline_ms={options.phase_ms} --set snapshot_interval={options.signers * 100}""".split()
         words += [word for setting in self.settings for word in ("--set", setting)]
         words += shlex.split(options.devnet)
-        await self.net.init(*words, "--coins-file", folder / "coins", "--balances-file", folder / "balances")
+        await self.net.init(coins, opening, *words)
         return opening
 
     async def found(self, folder):
@@ -309,13 +293,10 @@ class Scenario:
         self.net.record("events", gateway=gateway, items=events)
 
     async def copy_ledger(self):
-        net, index = self.net, 0
+        net = self.net
         for height in range((await net.rpc("getblockchaininfo"))["blocks"] + 1):
             net.record("block", hex=await net.rpc("getblock", await net.rpc("getblockhash", height), 0))
-        while page := await net.rpc("sim_submissions", index, 500):
-            index += len(page)
-            for submission in page:
-                net.record("submission", **submission)
+        await net.copy_submissions()
 
     def copy_disks(self):
         """What signers have written, but for files that a replica, which has no share, wrote byte for byte."""
@@ -323,7 +304,7 @@ class Scenario:
 
         def files(role):
             for name in net.names(role):
-                paths = (net.folder / net.nodes[name]["data_dir"]).rglob("*")
+                paths = net.data(name).rglob("*")
                 yield from ((path, path.read_bytes()) for path in paths if path.is_file())
 
         public, seen = {hashlib.sha256(data).digest() for _, data in files("bulletin")}, set()
@@ -334,5 +315,5 @@ class Scenario:
                 own = data[-64 - 31 :] if hashlib.sha256(data[:-64]).digest() in public else data
                 net.record("file", path=str(path.relative_to(net.folder)), hex="" if digest in public else own.hex())
         for name in net.names("signer"):
-            words = set(re.findall("[0-9a-fA-F]{64}", (net.folder / f"{name}.log").read_text(errors="replace")))
+            words = set(re.findall("[0-9a-fA-F]{64}", net.printed(name)))
             net.record("printed", node=name, words=sorted(words))

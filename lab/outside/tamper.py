@@ -1,6 +1,5 @@
 """Falsifies a good record at least once for each clause, and expects that very clause to notice."""
 
-import multiprocessing
 from dataclasses import replace
 
 from coincurve import PrivateKey
@@ -10,8 +9,8 @@ import bulletin
 import numbered
 from facts import Facts
 from promises import BY_PROFILE, clauses, parts, withdrawals
+from record import count_failures
 
-AT_ONCE = 4
 SECRET = PrivateKey(b"\x07" * 32)
 
 
@@ -424,19 +423,11 @@ def try_to_deceive(promise, clause, tamper, rows):
 
 
 def report(rows):
-    """Each falsification has a process of its own, and so its own copy of the record and of all that is cached."""
-    fork, missed = multiprocessing.get_context("fork").Process, 0
     facts = Facts(rows)
     judged = [(each, clause) for each in BY_PROFILE[facts.profile].values() for clause in clauses(each, facts)]
     cases = [(each, clause, tamper, rows) for each, clause in judged for tamper in tamperings(clause)]
     if parts in BY_PROFILE[facts.profile].values():
         cases += [(withdrawals, "paid", tamper, rows) for tamper in (drop_a_part, let_a_payout_overtake_a_part)]
-    for first in range(0, len(cases), AT_ONCE):
-        processes = [fork(target=try_to_deceive, args=case) for case in cases[first : first + AT_ONCE]]
-        for process in processes:
-            process.start()
-        for process in processes:
-            process.join()
-            missed += process.exitcode != 0
+    missed = count_failures(try_to_deceive, cases)
     print(f"tampering: {len(cases) - missed} passed, {missed} failed")
     return not missed

@@ -3,7 +3,6 @@
 Each module names its `CLAUSES`, and its `check` yields `(clause, holds, about what)` once for each piece of evidence.
 """
 
-import json
 from collections import Counter, defaultdict
 
 from facts import Facts
@@ -35,11 +34,6 @@ OUT_OF_REACH = {"disks", "logs", "alive", "pruned", "recalled"}
 
 def clauses(promise, facts):
     return {key: text for key, text in promise.CLAUSES.items() if not (facts.is_attached and key in OUT_OF_REACH)}
-
-
-def load(path):
-    with open(path) as file:
-        return [json.loads(line) for line in file]
 
 
 def weigh(promise, facts):

@@ -3,8 +3,6 @@
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
-from .transactions import uptimes
-
 CLAUSES = {
     "rate": "in any time T by the log's clock, withdrawals took at most `outflow_limit` × (1 + T ÷ `outflow_window_s`)",
     "room": "an accepted withdrawal was at most a quarter of the limit, and left as much as its account had taken",
@@ -68,7 +66,7 @@ def by_position(things):
 
 
 def check_room(facts):
-    bucket, uptime, accepted = Bucket(), uptimes(facts), by_position(facts.accepted)
+    bucket, uptime, accepted = Bucket(), facts.uptime, by_position(facts.accepted)
     limited = by_position(event for event in facts.happened("deferred") if event["reason"] == "limited")
     reads = by_position(row["body"] for row in facts.reads("/v1/status") + facts.reads("/v1/accounts/"))
     for position in facts.log:

@@ -1,7 +1,5 @@
 """P1. A coin is spent by at most one signed transaction, ever."""
 
-from collections import defaultdict
-
 from bitcoin import verifies
 
 CLAUSES = {
@@ -13,11 +11,8 @@ CLAUSES = {
 
 def check(facts):
     planned = {event["transaction"]["txid"] for event in facts.happened("planned")}
-    spenders = defaultdict(set)
     for transaction in facts.signed:
         yield "planned", transaction.txid in planned, transaction.txid
-        for coin in transaction.inputs:
-            spenders[coin].add(transaction.txid)
         spent = [facts.coins.get(coin) for coin in transaction.inputs]
         if None in spent:
             yield "signed", False, f"{transaction.txid} spends an unknown coin"
@@ -25,5 +20,5 @@ def check(facts):
         for (_, script), message, witness in zip(spent, transaction.sighashes(spent), transaction.witnesses):
             is_key_path = [len(item) for item in witness] == [64]
             yield "signed", is_key_path and verifies(script[2:], message, witness[0]), transaction.txid
-    for coin, txids in spenders.items():
+    for coin, txids in facts.spenders().items():
         yield "once", len(txids) == 1, (coin, txids)

@@ -1,10 +1,9 @@
 """P2. A key activates only if its transcript verifies and a threshold has proven that it can sign."""
 
 import keygen
-from bitcoin import segwit_address, tagged, verifies
+from bitcoin import segwit_address, tagged
 
 from .rules import leb128
-from .transactions import uptimes
 
 CLAUSES = {
     "certified": "a block of the exported log extends the one before, under a quorum's certificate",
@@ -67,7 +66,7 @@ def check_epoch(facts, epoch):
     counted = {index for index, name in enumerate(names) if name in ceremony["counted"]}
     blamed = {excluded["member"] for excluded in ceremony["excluded"]}
     # One that has not dealt is blamed only if its time was up when the dealers were fixed. A founding never goes on sooner.
-    uptime, patience = uptimes(facts), facts.params_at(closed).phase_deadline_ms
+    uptime, patience = facts.uptime, facts.params_at(closed).phase_deadline_ms
     is_overdue = not epoch["epoch"] or uptime[closed] - uptime[ceremony["started_at"]] >= patience
     escrows = {index: entry.escrow for index, entry in reversed(said("escrow", closed))}
     keys = tuple(bytes.fromhex(member["encryption"]) for member in committee["members"])
@@ -110,15 +109,6 @@ def check_epoch(facts, epoch):
     )
     yield "derived", ours == theirs, epoch
 
-    ready = {
-        index
-        for index, proof in said("share_proof", epoch["activated_at"])
-        if verifies(
-            keygen.x_only(shares[index]),
-            keygen.digest("share-proof", transcript + index.to_bytes(4) + proof.observation),
-            proof.signature,
-        )
-    }
-    message = keygen.digest("group-proof", transcript)
-    signs = any(verifies(key, message, proof.signature) for _, proof in said("key_proof", epoch["activated_at"]))
+    ready = keygen.ready(said("share_proof", epoch["activated_at"]), transcript, shares)
+    signs = keygen.has_signed(said("key_proof", epoch["activated_at"]), transcript, key)
     yield "proven", signs and len(ready) >= committee["min_ready"] >= threshold, (number, signs, ready)

@@ -5,9 +5,8 @@ from statistics import median_low
 
 import memos
 
-from facts import HOOK, NEVER
-
-from .transactions import uptimes
+from facts import NEVER
+from record import HOOK
 
 CLAUSES = {
     "capped": "an accepted request paid no more than it signed for, and every answer gave the same `fee`",
@@ -113,7 +112,7 @@ def estimate(old, reported, committee):
 
 def rates(facts):
     """The rate of payouts and the rate in prices, at the end of each position."""
-    params, uptime, activations = facts.params, uptimes(facts), {each["activated_at"]: each for each in facts.epochs}
+    params, uptime, activations = facts.params, facts.uptime, {each["activated_at"]: each for each in facts.epochs}
     payout_rate, price_rate, reports, committee, rate, set_at = {}, {}, {}, None, None, None
     market = params.min_fee_rate * 1000
     for position, block in facts.log.items():

@@ -4,7 +4,8 @@ import re
 from collections import defaultdict
 from itertools import groupby, pairwise
 
-from facts import HOOK, NEVER
+from facts import NEVER
+from record import HOOK
 
 from .prices import INPUT_VBYTES, cover
 

@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from facts import HOOK, Facts, is_sponsor
+from facts import Facts, is_sponsor
+from record import HOOK
 
 from .prices import fee_at, rates
 
@@ -19,7 +20,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
     for row, transaction in facts.submitted:
         if not is_sponsor(row["user"]) or transaction.txid in facts.planned_at:
             continue
-        spent = [facts.output(coin) for coin in transaction.inputs]
+        spent = [facts.outputs[coin] for coin in transaction.inputs]
         scripts = {script for _, script in spent + transaction.outputs} - {HOOK[1]}
         is_own = len(scripts) == 1 and not facts.is_ours(transaction)
         yield "wallet", is_own and (HOOK not in spent or len(transaction.outputs) == 1), transaction.txid

@@ -5,7 +5,8 @@ from collections import defaultdict
 from itertools import groupby, islice, pairwise
 
 from bitcoin import verifies
-from facts import HOOK, NEVER
+from facts import NEVER
+from record import HOOK
 
 CLAUSES = {
     "form": "a transaction has version 3, spends one key's coins, and has its payments, change to the active key and a hook",
@@ -66,7 +67,7 @@ def unsigned_turns(facts):
         offers[entry.number].append(entry)
     for plan in (plan for plan in facts.plans if plan["payments"] and plan["txid"] in facts.seen):
         txid = plan["txid"]
-        spent = [facts.output(coin) for coin in facts.seen[txid].inputs]
+        spent = [facts.outputs[coin] for coin in facts.seen[txid].inputs]
         messages, keys = list(facts.seen[txid].sighashes(spent)), [script[2:] for _, script in spent]
         whole = (entry for entry in offers[plan["number"]] if len(entry.signatures) == len(messages))
         valid = (entry for entry in whole if all(map(verifies, keys, messages, entry.signatures)))
@@ -74,23 +75,6 @@ def unsigned_turns(facts):
         for position in range(facts.planned_at[txid], end):
             unsigned[position].add(txid)
     return unsigned
-
-
-def uptimes(facts):
-    """By position."""
-    cap = min(1000, facts.params.phase_deadline_ms // 4)
-    times = [0] + [block.time for block in facts.log.values()]
-    presence = facts.params.presence_ms
-    busy = {each["position"] for each in facts.events if each["type"] not in ("block_settled", "checkpoint_signed")}
-    ends = sorted(each["position"] for each in facts.happened("activated") + facts.happened("ceremony_aborted"))
-    for start in (each["started_at"] for each in facts.ceremonies):
-        busy.update(range(start, next((end for end in ends if end > start), len(times))))
-    uptime, busy_at = [0], 0
-    for position, (before, now) in enumerate(pairwise(times), start=1):
-        idle_cap = 2 * min(2500, presence // 6) if uptime[-1] - busy_at > presence else 0
-        uptime.append(uptime[-1] + min(max(cap, idle_cap), now - before))
-        busy_at = uptime[-1] if position in busy else busy_at
-    return uptime
 
 
 def longest_gap(facts, uptime):
@@ -125,7 +109,7 @@ def cannot_pay(facts, epoch, position, uptime):
 
 
 def check_batches(facts):
-    uptime, interval = uptimes(facts), facts.params.batch_interval_ms
+    uptime, interval = facts.uptime, facts.params.batch_interval_ms
     gap_at, unsigned = longest_gap(facts, uptime), unsigned_turns(facts)
     batches = groupby(zip(facts.payments, facts.accepted), lambda pair: pair[0].txid)
     firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]

@@ -10,8 +10,8 @@ from typing import Any
 
 from bitcoin import Reader
 from bulletin import CUT, parts
-from cluster import now, until
-from load import NOBODY
+from devnet import now_ms, poll
+from miner import NOBODY
 from numbered import script_at
 
 DISK_LIMIT_MB = 4
@@ -41,7 +41,7 @@ class Disasters:
         return "--key", keys / f"{name}.key", "--passphrase-file", keys / "passphrase", "--genesis", self.net.genesis
 
     def desk(self) -> Path:
-        (folder := self.play.folder / f"desk-{now():.0f}").mkdir()
+        (folder := self.play.folder / f"desk-{now_ms():.0f}").mkdir()
         return folder
 
     async def must(self, *words: object) -> dict:
@@ -51,10 +51,10 @@ class Disasters:
         return row["out"]
 
     async def await_event(self, test: Any, patience_s: float) -> None:
-        await until(lambda: asyncio.sleep(0, any(map(test, reversed(self.clients.events)))), patience_s)
+        await poll(lambda: asyncio.sleep(0, any(map(test, reversed(self.clients.events)))), patience_s)
 
     async def await_payouts(self) -> None:
-        start = now()
+        start = now_ms()
         await self.await_event(lambda event: event["type"] == "accepted" and event["time"] > start, 60)
         await asyncio.sleep(5)
 
@@ -80,16 +80,16 @@ class Disasters:
         play, net = self.play, self.net
         await play.recover()
         missing, names = self.rng.choice(play.replicas[:1] + play.replicas), sorted(net.processes.keys() - {"ledger"})
-        start = now()
+        start = now_ms()
         await asyncio.gather(*map(net.end, names), play.crash_the_ledger())
-        back = now()
+        back = now_ms()
         for name in self.rng.sample(names, len(names)):
             if name != missing:
                 net.start(name)
         net.record("fault", action="kill", nodes=names, cue="power_cut", start=start, end=back)
         await self.await_payouts()
-        net.record("fault", action="kill", nodes=[missing], cue=None, start=start, end=now())
-        net.record("power_cut", missing=missing, back=back, end=now())
+        net.record("fault", action="kill", nodes=[missing], cue=None, start=start, end=now_ms())
+        net.record("power_cut", missing=missing, back=back, end=now_ms())
         net.start(missing)
 
     # The cut.
@@ -132,7 +132,7 @@ class Disasters:
         (desk / "forged.cut").write_bytes(final.read_bytes().replace(b"127.0.1.", b"127.0.2.", 1))
         await self.must_refuse("another address", "install", desk / "forged.cut", *own)
         self.in_cuts += whole_volumes(final)
-        drafted = now()
+        drafted = now_ms()
         for name in sorted((net.processes.keys() | set(new)) - {"ledger"} - self.dead):
             await self.must("cut", "install", final, *self.node(name)[:2])
         shutil.rmtree(net.whole / "bookmarks", ignore_errors=True)  # These gateways are to rebuild the whole past.
@@ -141,7 +141,7 @@ class Disasters:
     async def lose_replicas(self, count: int, signers: list[str], run_on: bool) -> None:
         """They fall silent until after a cut, and then return without its file. With `run_on` they have certified on alone."""
         play, net = self.play, self.net
-        lost, start = self.rng.sample(play.replicas, count), now()
+        lost, start = self.rng.sample(play.replicas, count), now_ms()
         spare = [name for name in net.roles["newcomer"] + net.roles["bulletin"] if name not in {*play.replicas, *self.dead}]
         links = [("packets", *link) for a in lost for b in net.nodes if b not in lost for link in [(a, b), (b, a)]]
         net.cut(links, 1)
@@ -155,14 +155,14 @@ class Disasters:
         drafted = await self.follow_the_runbook(signers, lost, spare[:count])
         play.replicas = [name for name in play.replicas if name not in lost] + spare[:count]
         play.invite(spare[:count])
-        net.record("fault", action="destroy", nodes=lost, cue=None, start=start, end=(installed := now()))
+        net.record("fault", action="destroy", nodes=lost, cue=None, start=start, end=(installed := now_ms()))
         await self.await_payouts()
         net.cut(links, -1)
         for name in lost:
             net.start(name)
         self.clients.spawn(play.learn_volumes())
         await asyncio.sleep(3)
-        net.record("cut", nodes=lost, drafted=drafted, installed=installed, returned=now())
+        net.record("cut", nodes=lost, drafted=drafted, installed=installed, returned=now_ms())
         await self.await_payouts()
 
     async def cut(self) -> None:
@@ -186,13 +186,13 @@ class Disasters:
             await asyncio.sleep(0.5)
             return (await self.net.custody("may-leave", name, "--signer-only", "--gateway", gateway))["code"] == 0
 
-        if not await until(may_leave, 150):
+        if not await poll(may_leave, 150):
             raise TimeoutError(f"{name} may not leave after 150 s")
         self.play.gone.add(name)
         await self.net.end(name)
         shutil.rmtree(self.net.folder / name)
         (self.net.folder / "custodians" / f"{name}.key").unlink()
-        self.net.record("left", node=name, at=now())
+        self.net.record("left", node=name, at=now_ms())
 
     async def heirs(self) -> None:
         play, size = self.play, len(self.play.members)
@@ -212,7 +212,7 @@ class Disasters:
         await play.recover()
         coins = [{"script": script_at(self.clients.epochs[0]["group_key"], n).hex(), "amount": 20_000_000} for n in (0, 1)]
         txid, height = await self.pay([*coins, self.chain.memo()]), self.chain.tip
-        self.net.record("first_address", txid=txid, at=now())
+        self.net.record("first_address", txid=txid, at=now_ms())
 
         def is_released(event: dict) -> bool:
             return event["type"] == "deposit_released" and event["deposit"]["outpoint"].startswith(txid)
@@ -237,7 +237,7 @@ class Disasters:
                 elif name[0] == "s" and records.exists():
                     nodes[name] = {"pid": process.pid, "volumes": [int(it.name) for it in records.iterdir() if it.name.isdigit()]}
             archived = [int(file.stem[-5:]) for file in (net.folder / "archive").glob("volume-*.log")]
-            net.record("disks", nodes=nodes, archived=archived + self.in_cuts, at=now())
+            net.record("disks", nodes=nodes, archived=archived + self.in_cuts, at=now_ms())
             await asyncio.sleep(0.5)
 
     async def measure_disks(self) -> None:
@@ -250,8 +250,8 @@ class Disasters:
                 alarm = any((name if name[0] == "b" else "gateway") in message for message in alarms)
                 return {"node": name, "bytes": size, "limit": DISK_LIMIT_MB * 2**20, "alarm": alarm}
 
-            deadline = now() + 20_000
-            while (row := await look())["bytes"] > row["limit"] and not row["alarm"] and now() < deadline:
+            deadline = now_ms() + 20_000
+            while (row := await look())["bytes"] > row["limit"] and not row["alarm"] and now_ms() < deadline:
                 await asyncio.sleep(1)
             self.net.record("bound", **row)
 

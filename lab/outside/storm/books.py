@@ -5,8 +5,10 @@ import random
 from collections.abc import Sequence
 
 from clients import uuid7
-from cluster import Cluster, now
-from load import ANY_FEE, Clients, is_lasting
+from devnet import now_ms
+
+from .cluster import Cluster
+from .load import ANY_FEE, Clients, is_lasting
 
 
 class Books:
@@ -35,7 +37,7 @@ class Books:
         while True:
             owner = self.rng.choice(clients.fresh + clients.poor).key
             payer, script = self.rng.choice(clients.rich), bytes.fromhex("6a234c4c02" + owner)
-            self.sent.append(payer.sign(federation, uuid7(self.rng, now()), owner, script, 0, ANY_FEE))
+            self.sent.append(payer.sign(federation, uuid7(self.rng, now_ms()), owner, script, 0, ANY_FEE))
             for _ in range(2):
                 clients.spawn(self.insist(self.sent[-1]))
             await asyncio.sleep(self.rng.expovariate(0.5))
