@@ -126,6 +126,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. | Yes |
 | 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. | Yes |
 | 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. | Yes |
+| 86 | [The hard case on real machines](86-the-hard-case-on-real-machines.md) | One host cannot show what limits the hard case, so each node gets a machine. | Yes |
 
 ## Testing
 
