@@ -172,6 +172,7 @@ The costs here are summaries, and most have not been measured.
 | 234 | [Coins burnt at an aborted ceremony's key failed every audit](234-coins-burnt-at-an-aborted-key.md) | fixed | None. |
 | 235 | [Each opening made a gateway keep a whole sheet](235-openings-kept-whole-sheets.md) | fixed | A proof can be 7 kB longer. |
 | 260 | [The dashboard gave old answers, and answers to other questions](260-the-dashboard-gave-old-and-foreign-answers.md) | fixed | An open look-up makes up to three reads a second. |
+| 265 | [The log stood still while a replica asked lost peers for a block](265-the-log-waited-on-lost-peers.md) | fixed | A slow peer's first answer may be fetched twice. |
 
 ## What the fixes cost together
 

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use bulletin::{Preset, Reader, Writer};
+use bulletin::{Preset, Reader, Timing, Writer};
 
 use crate::{
-    load::{Load, eventually, read, started, until, until_voting},
+    load::{Load, eventually, read, started, until, until_all_vote, until_voting},
     testnet::{NOWHERE, Testnet, relay::Route},
 };
 
@@ -66,6 +66,26 @@ async fn four_regions_go_on_without_one() {
     let load = Load::start(&net.cluster).await;
     net.kill(1);
     load.flows(10).await;
+    load.check(&net).await;
+}
+
+/// The last replica reaches neither the first leader nor any client port, so it must fetch that leader's blocks. Then it loses the
+/// peer that has served them all. Its engine's own timeout for a fetch is longer than this test waits.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_lacks_blocks_does_not_wait_for_a_lost_peer() {
+    let (mut net, routes) = (Testnet::new(4), [(); 3].map(|()| Route::new(0)));
+    divert(&mut net, |a, b| (a.max(b) == 3).then(|| routes[a.min(b)].clone()));
+    net.route_clients_of(3, &routes[0]);
+    net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
+    net.setups[3].config.timing = Some(Timing { view_timeout_ms: 600_000, ..Preset::Regions.timing() });
+    net.start_all();
+    until_all_vote(&net, &[0, 1, 2, 3], 1).await;
+    let load = Load::start(&net.cluster).await;
+    for source in [1, 2, 1] {
+        routes.iter().enumerate().for_each(|(peer, route)| route.cut(peer != source));
+        load.flows(20).await;
+        read(net.only(3), load.height()).await;
+    }
     load.check(&net).await;
 }
 
