@@ -2,7 +2,7 @@
 
 use federation::{Epoch, Event, Params, Request, governance::Action, withdrawals::Deferral};
 
-use crate::world::{BTC, World};
+use crate::world::{BTC, World, recipient};
 
 const COIN: u64 = BTC / 50;
 
@@ -50,19 +50,30 @@ fn a_burst_of_withdrawals_that_take_few_coins_each_is_bounded_too() {
 /// The sweep takes the coins that they were waiting for, and outlasts their patience.
 #[test]
 fn requests_that_waited_for_signatures_in_a_handover_are_all_paid() {
-    let mut world = World::funded(Params::default(), &[COIN; 8_000]);
-    let mut waiting: Vec<Request> = (0..4).map(|_| world.request(1_499 * COIN)).collect();
-    world.rotate(4..8);
-    for _ in 0..40 {
-        waiting.retain(|request| match world.ask(request) {
-            Some(Event::Accepted { .. }) => false,
-            Some(Event::Deferred { .. }) => true,
-            other => panic!("a solvent vault answered {other:?}"),
-        });
-        world.wait(10_000);
-        world.advance(1);
+    for asks_early in [false, true] {
+        let mut world = World::funded(Params::default(), &[COIN; 8_000]);
+        let mut waiting: Vec<Request> = (0..4).map(|_| world.request(1_499 * COIN)).collect();
+        if asks_early {
+            world.unsigned.insert(Epoch(0));
+            waiting.retain(|request| is_awaiting_signatures(&world.ask(request)));
+            assert_eq!(waiting.len(), 2, "these must wait behind two unsigned turns");
+        }
+        world.rotate(4..8);
+        world.unsigned.clear();
+        for _ in 0..40 {
+            waiting.retain(|request| match world.ask(request) {
+                Some(Event::Accepted { .. }) => false,
+                Some(Event::Deferred { .. }) => true,
+                other => panic!("a solvent vault answered {other:?}"),
+            });
+            world.wait(10_000);
+            world.advance(1);
+        }
+        assert!(waiting.is_empty());
+        let outputs = world.chain.iter().flat_map(|block| &block.txdata).flat_map(|it| &it.output);
+        let paid = outputs.filter(|it| it.script_pubkey == recipient()).map(|it| it.value.to_sat());
+        assert_eq!(paid.sum::<u64>(), 4 * 1_499 * COIN);
     }
-    assert!(waiting.is_empty());
 }
 
 fn payouts(world: &World) -> usize {

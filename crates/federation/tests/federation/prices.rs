@@ -120,6 +120,29 @@ fn no_deposit_that_is_credited_is_used_up_by_its_input() {
     assert!(Params { fee_cover_percent: 151, min_deposit: sats(BTC), ..Params::default() }.check().is_err());
     let founded = Params::recommended(&[]).unwrap();
     assert!(founded.fee_cover_percent >= 100 && founded.check().is_ok());
+    let fee = fee_of_the_least_deposit(20);
+    assert!((dearest.max_fee_rate.of(58).to_sat()..43_830).contains(&fee), "it paid {fee}");
+}
+
+#[test]
+#[should_panic(expected = "its fee took all of it")]
+fn known_bug_284_no_deposit_that_is_credited_is_used_up_in_a_vault_of_small_pieces() {
+    assert!(fee_of_the_least_deposit(Params::default().pool_coins) < 43_830, "its fee took all of it");
+}
+
+/// At the highest cover and rate that the ranges allow.
+fn fee_of_the_least_deposit(pool_coins: u64) -> u64 {
+    let params =
+        Params { fee_cover_percent: 150, min_deposit: sats(43_830), pool_coins, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 2]);
+    world.market = world.state.params().max_fee_rate;
+    world.wait(31_000);
+    world.settle();
+    let (_, account) = world.stranger();
+    world.pay(&world.address(0), &[43_830], Some(Memo::Account(account)));
+    world.settle();
+    assert_eq!(world.count(|event| matches!(event, Event::DepositCredited { .. })), 1);
+    43_830 - world.balance(account)
 }
 
 /// With a flat fee, each of these costs the reserve more than it brings.

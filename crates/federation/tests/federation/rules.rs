@@ -8,7 +8,7 @@ use std::{
 
 use federation::{
     Basis, Digest, FeeRate, Genesis, Height, Params, RULES, Request, Rules, Statement, genesis::BadGenesis,
-    governance::Action, rules::OtherRules, settlement::Memo,
+    governance::Action, rules::OtherRules, settlement::Memo, state::BadSnapshot,
 };
 use rand::Rng;
 
@@ -26,7 +26,9 @@ fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
     let snapshot = world.state.snapshot();
     let (rules, rest) = postcard::take_from_bytes::<Rules>(&snapshot).unwrap();
     assert!(rules == RULES && world.state.restore(&snapshot).is_ok());
-    assert!(world.state.restore(&[&postcard::to_stdvec(&next).unwrap(), rest].concat()).is_err());
+    // A node deletes a snapshot that it calls damaged.
+    let refusal = world.state.restore(&[&postcard::to_stdvec(&next).unwrap(), rest].concat()).err();
+    assert!(matches!(refusal, Some(BadSnapshot::Rules(OtherRules(found))) if found == next), "{refusal:?}");
 }
 
 /// Plays all the other tests again, and compares every history with the recording. `RECORD_RULES=1` replaces that.

@@ -1,0 +1,11 @@
+# 284. A fee can take a whole deposit
+
+**Status:** open
+
+**Found by:** making `no_deposit_that_is_credited_is_used_up_by_its_input` deposit something.
+
+**How it showed.** With fees at `max_fee_rate`, a deposit of `min_deposit` (43,830 sat, at a cover of 150%) into a vault of 2 BTC was credited with nothing. The books balance, and the reserve gets the fee.
+
+**Cause.** `least_min_deposit` covers the deposit's input and 330 sat. `deposit_fee` adds its share of a piece, up to a twentieth of the amount. By arithmetic, the recommended parameters have the same fault while pieces are below about 0.037 BTC.
+
+**Test.** `known_bug_284_no_deposit_that_is_credited_is_used_up_in_a_vault_of_small_pieces`.
