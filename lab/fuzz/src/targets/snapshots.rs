@@ -66,12 +66,7 @@ pub fn run(input: &[u8]) {
         }
         [3, bytes @ ..] => {
             for batch in Batch::all(bytes) {
-                let is_known = batch.anchor.is_some_and(|anchor| ANCHORS.contains(&anchor));
-                let is_ours = is_known && batch.records() == [record()];
-                assert!(
-                    is_ours || ends_with_a_whole_batch(&bytes[..batch.end]),
-                    "a damaged batch was believed"
-                );
+                assert!(ends_with_a_whole_batch(&bytes[..batch.end]), "a damaged batch was believed");
             }
         }
         // With a checksum that fits, to reach the decoder behind it.
