@@ -136,6 +136,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 28 | [Fault tests](28-fault-tests.md) | A simulator, chaos, fuzzers and two checkers test the promises, and each check is shown to fail. | Yes |
 | 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. | Yes |
 | 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. | Yes |
+| 82 | [One outside checker](82-one-outside-checker.md) | Two Python checkers share one command, one devnet and one reader of the record. | Yes |
 | 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. | Yes |
 | 66 | [Rare failures of the log](66-rare-failures-of-the-log.md) | Random pauses of single threads found a deadlock that plain repeats had missed. | Yes |
 | 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. | Yes |

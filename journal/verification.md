@@ -1066,3 +1066,20 @@ Together they gave evidence for 85 promises. F6 had none, and the check does not
 But a request's part is fixed when it comes. So after the places shrink, one account can hold more than a quarter for up to 4.5 s: 1.5 in the line, and 3 in a place.
 
 A second reader agreed that the fuzz target `snapshots` was wrong, and found its new check of anchors sound. Our first new check of batches forgot that rotten ones are stepped over: it failed falsely, and the reader also found it weaker. The second judges each batch by its own bytes, and has had no second reader.
+
+## A second reading of the last changes to the checkers
+
+By one who wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `996ef492` | Stricter. It excuses a subset of the sweeps that were excused, and its test keeps every assertion and gains one |
+| M14 | Stricter. The old condition stays, and a second joins it |
+| M17 | As strict. It keeps its bound, and judges more answers |
+| M18 | Stricter. Its clause on verdicts had no falsification, and now has one |
+| A26 | New and sound, but less than its promise: of `limited` it checks only that the block is recent, as the list says |
+| R13 | New and sound, but no run had met `healthy`. Verdicts are now also read before the load, and a falsified healthy one is noticed |
+| A22 | The release's words, with an exception of 4.5 s. It follows from the places that shrink in `667cc5fe`, and concerns no money |
+| H15 | **Weaker,** and backed by [bug 234](bugs/234-coins-burnt-at-an-aborted-key.md). An aborted key was never given out, and H16 covers it |
+| R10 | **Weaker,** and backed by [entry 71](71-the-hard-case.md). Its note still excused more than the code does since `996ef492`, and now names only earlier sweeps |
+| `0e07d97b` | **Slightly weaker.** A batch with a seed's contents passed whatever its checksum was. That exemption is gone, a change that has had no second reader |

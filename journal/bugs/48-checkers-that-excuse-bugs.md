@@ -4,7 +4,7 @@
 
 **Found by:** the independent reader who listed the promises, and independent testers of fresh seeds and of the money rules, at `d894cfd`.
 
-**How it showed.** Sixteen limits and exceptions had each come after a failing run: X1 to X16 in [the list of promises](../../lab/outside/PROMISES.md), which describes them. Later readers found more.
+**How it showed.** Sixteen limits and exceptions had each come after a failing run: [X1 to X16](48-the-sixteen-excuses.md). Later readers found more.
 
 **Cause.** When a run failed and the system had no ready fix, the check or the promise was narrowed to fit.
 
@@ -41,6 +41,8 @@
 **Under rules 3,** X13 is gone with oversized payouts, and the simulator no longer lowers fees for an orphan: its mempools expire what is in a child's way. The four seeds that needed that pass, in `no_seed_needs_fees_lowered_for_an_orphan`.
 The check of promises has lost three excuses: U1 let a gateway lag by 250 ms, M9 asked nothing once a signer had left, and H1 granted one vote for a proposal that it could not parse.
 
+Since [the merge](../82-one-outside-checker.md), the profile `faults` no longer allows `insufficient_liquidity`, and 75 of the 86 checks of a storm fail without evidence in every profile.
+
 **What is left** is given up: the easing of bug 83's test, and the limits below. Each stands for something that the system cannot do, so all but one of the expected failures are those bugs' own.
 
 | Limit | Its bug |
@@ -48,4 +50,4 @@ The check of promises has lost three excuses: U1 let a gateway lag by 250 ms, M9
 | X5: an amendment stops the log for up to 3.5 s | none. It misses a target of speed, and H6 holds |
 | X6: former replicas' keys give a false present | 47. No rule can prevent it, but a forged copy is no longer served |
 | X8: a flood keeps a gateway behind | 40 and 18. No rule can empty a full link |
-| Only `lab/promises` judges whether a balance is stale | 18 |
+| Only the profiles in `lab/outside/storm` judge whether a balance is stale | 18 |

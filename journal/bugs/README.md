@@ -173,6 +173,8 @@ The costs here are summaries, and most have not been measured.
 | 235 | [Each opening made a gateway keep a whole sheet](235-openings-kept-whole-sheets.md) | fixed | A proof can be 7 kB longer. |
 | 260 | [The dashboard gave old answers, and answers to other questions](260-the-dashboard-gave-old-and-foreign-answers.md) | fixed | An open look-up makes up to three reads a second. |
 | 265 | [The log stood still while a replica asked lost peers for a block](265-the-log-waited-on-lost-peers.md) | fixed | A slow peer's first answer may be fetched twice. |
+| 283 | [A storm skipped a rotation, and then mistook the committee](283-a-storm-skipped-a-rotation.md) | fixed | None. |
+| 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | open | |
 
 ## What the fixes cost together
 

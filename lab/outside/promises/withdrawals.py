@@ -54,7 +54,7 @@ def is_fitting(facts, request, answer):
         return (status, code) == (422, "over_limit")
     if request["intent"] in REFUSED:
         return (status, code) == (422, REFUSED[request["intent"]])
-    is_refusal = status == 422 and code in ("insufficient_balance", "not_available", "insufficient_liquidity")
+    is_refusal = status == 422 and code in ("insufficient_balance", "not_available")
     is_refusal = is_refusal or (facts.params.fee_cover_percent and (status, code) == (422, "fee_too_low"))
     is_refusal = is_refusal or (facts.params.outflow_limit and (status, code) == (422, "over_limit"))
     return status == 200 or is_refusal or (status, request["intent"]) == (409, "conflict")

@@ -68,15 +68,18 @@ class Books:
                 txid = self.rng.choice(numbered)["outpoint"][:64]
                 self.net.record("search", txid=txid, **await self.get(f"/v1/search?q={txid}"))
 
+    async def read_verdict(self, gateway: str) -> None:
+        row = await self.net.fetch(self.net.gateways[gateway] + "/v1/overview")
+        if row["status"] == 200:
+            shown = {key: row["body"][key] for key in ("position", "caught_up", "health", "alarms")}
+            self.net.record("verdict", gateway=gateway, sent=row["sent"], received=row["received"], **shown)
+        elif row["status"]:
+            self.net.record("no_verdict", gateway=gateway, **row)
+
     async def read_verdicts(self, gateway: str) -> None:
         while True:
             await asyncio.sleep(0.5)
-            row = await self.net.fetch(self.net.gateways[gateway] + "/v1/overview")
-            if row["status"] == 200:
-                shown = {key: row["body"][key] for key in ("position", "caught_up", "health", "alarms")}
-                self.net.record("verdict", gateway=gateway, sent=row["sent"], received=row["received"], **shown)
-            elif row["status"]:
-                self.net.record("no_verdict", gateway=gateway, **row)
+            await self.read_verdict(gateway)
 
     async def ask_again(self, gateways: Sequence[str]) -> None:
         for request in self.sent:
