@@ -59,7 +59,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. | Yes |
 | 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation, and propose early. A standing leader was quicker, but lost to a censor. | Yes |
 | 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. | Yes |
-| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. The log can stand still for seconds when a provider is lost. | Yes |
+| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. | Yes |
+| 78 | [Lost peers and hopeless views](78-lost-peers-and-hopeless-views.md) | A replica no longer waits on lost peers for a block. Heartbeats that end a hopeless view showed no gain, and are a patch. | Yes |
 
 ## Confirmation and recovery
 
