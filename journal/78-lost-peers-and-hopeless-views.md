@@ -25,8 +25,8 @@ These pairs ran side by side on seven cores of a busy host, with `--signers 5 --
 
 | Log | p99 wait in the worst 5 s, ms | Longest gap between blocks, ms |
 |---|---|---|
-| The fix alone | 1,162; 1,202; 794; 868 | 754; 934; 833; 871 |
-| With the patch | 1,193; 835; 1,058; 875 | 864; 864; 862; 816 |
+| The fix alone | 1,162; 1,202; 794; 868; 1,009 | 754; 934; 833; 871; 867 |
+| With the patch | 1,193; 835; 1,058; 875; 1,094 | 864; 864; 862; 816; 787 |
 
 **They show no gain.** We had expected a gap of about 400 ms. The longest gap may be the one at the provider's return, which the patch does not touch, but we did not trace that. We did not run 100 signers.
 On thin links a replica received 4.26 bytes for each of the log's, in one run with the fix and the patch, against an earlier 4.08 with neither.
