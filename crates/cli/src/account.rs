@@ -6,13 +6,17 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bitcoin::{Address, address::NetworkUnchecked};
 use clap::builder::RangedU64ValueParser;
+use client::{
+    api::{AccountName, Date, Recipient, RequestKind, SignedRequest, WithdrawalStatus},
+    depositor::{self, Order},
+    instructions::Instructions,
+    ownership, proven,
+    trust::Trust,
+};
 use federation::settlement::Memo;
 use federation::{AddressNumber, Amount, Key};
-use gateway::api::{AccountName, Date, Recipient, RequestKind, SignedRequest, WithdrawalStatus};
 use keys::AnyKeys;
-use operator::depositor::{self, Order};
-use operator::instructions::Instructions;
-use operator::{books, ownership, proven, trust::Trust};
+use operator::books;
 
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile};
@@ -60,7 +64,7 @@ enum Command {
     /// Open a numbered deposit address, which any wallet can pay. Running the same command again opens no second one.
     Open {
         /// The account that will own it, as `ll1…`. The account of `--key` pays the price.
-        #[arg(long = "for", value_name = "ACCOUNT", value_parser = operator::payee)]
+        #[arg(long = "for", value_name = "ACCOUNT", value_parser = client::words::payee)]
         owner: Key,
         #[command(flatten)]
         signing: Signing,
@@ -68,7 +72,7 @@ enum Command {
     /// Print where to pay a deposit: a numbered address with its QR code, or else the common address and a memo.
     Deposit {
         /// The account, as `ll1…`.
-        #[arg(required_unless_present = "reserve", value_parser = operator::payee)]
+        #[arg(required_unless_present = "reserve", value_parser = client::words::payee)]
         account: Option<Key>,
         /// The number of one of the account's addresses, from `account open`.
         #[arg(long, conflicts_with = "reserve", value_parser = clap::value_parser!(u32).range(1..))]
@@ -107,7 +111,7 @@ enum Command {
     /// Pay another account. Running the same command again never pays twice.
     Transfer {
         /// The account that is paid, as `ll1…`.
-        #[arg(long, value_name = "ACCOUNT", value_parser = operator::payee)]
+        #[arg(long, value_name = "ACCOUNT", value_parser = client::words::payee)]
         to: Key,
         /// What it gets, in satoshis. This account also pays the price.
         #[arg(long, value_name = "SAT", value_parser = amount().range(1..))]
@@ -127,7 +131,7 @@ enum Command {
 #[derive(clap::Args)]
 struct Payment {
     /// The recipient.
-    #[arg(long, value_name = "ADDRESS", value_parser = gateway::api::pasted_address)]
+    #[arg(long, value_name = "ADDRESS", value_parser = client::api::pasted_address)]
     to: Address<NetworkUnchecked>,
     /// What the recipient gets, in satoshis. The account also pays the price.
     #[arg(long, value_name = "SAT", value_parser = amount())]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use operator::config::{self, Role};
-use operator::files::{self, Readers};
+use service::files::{self, Readers};
 
 use crate::options::setting;
 use crate::print::{Format, to_stdout};

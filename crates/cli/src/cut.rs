@@ -8,7 +8,6 @@ use federation::{Digest, Rules};
 use follower::Federation;
 use keys::{KeyFile, SignerKeys};
 use operator::cut::{self, Draft, OwnSigner, Summary};
-use operator::files;
 use serde_json::json;
 use service::config::{load, resolve};
 
@@ -175,7 +174,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
             None => cut::check(&start.federation(&passphrase)?, &cut)?,
         }),
         Command::Approve { draft, id, instead_of, genesis, key, out } => {
-            let (federation, cut) = (files::read_genesis(&genesis)?.id, follower::cut::read(&draft)?.cut);
+            let (federation, cut) = (operator::genesis::read(&genesis)?.id, follower::cut::read(&draft)?.cut);
             let summary = Summary::unchecked(federation, cut.clone());
             ensure!(summary.id == id, "this is not the cut that you checked: its id is {}", summary.id);
             eprintln!("{}", aligned(summary));

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use bitcoin::Network;
 use federation::Digest;
+use operator::card;
 use operator::founding::{Founding, Overview};
-use operator::{card, files};
 
 use crate::options::setting;
 use crate::print::Format;
@@ -130,7 +130,7 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
 
 /// Fails unless the file has this id.
 pub(crate) fn read(file: &Path, id: Option<Digest>) -> anyhow::Result<federation::Genesis> {
-    let (genesis, name) = (files::read_genesis(file)?, file.display());
+    let (genesis, name) = (operator::genesis::read(file)?, file.display());
     let Some(id) = id.filter(|id| *id != genesis.id) else { return Ok(genesis) };
     let text = std::fs::read_to_string(file)?.replace(['\u{feff}', '\r'], "");
     ensure!(

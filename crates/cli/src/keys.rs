@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use client::api::AccountName;
 use federation::Key;
-use gateway::api::AccountName;
 use keys::{
     AccountKey, AnyKeys, CustodianKey, KeyFile, Passphrase, ReplicaKey, SignerKeys, SponsorKey, WorkFactor,
 };

@@ -141,21 +141,10 @@ pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // It may quote a stranger's file, or a gateway.
-            eprintln!("error: {}", print::harmless(without_logins(&format!("{error:#}"))));
+            eprintln!("error: {}", print::harmless(client::words::without_logins(&error)));
             ExitCode::FAILURE
         }
     }
-}
-
-/// Any error may quote a URL that was given in the wrong place. A password may have any character, so all between
-/// `://` and the last `@` goes, unless it is the example that messages give.
-fn without_logins(text: &str) -> String {
-    let mut parts = text.split("://");
-    let start = parts.next().unwrap_or_default().to_owned();
-    parts.fold(start, |text, part| match part.rsplit_once('@') {
-        Some((login, rest)) if !matches!(login, "user:password" | "name:password") => format!("{text}://***@{rest}"),
-        _ => format!("{text}://{part}"),
-    })
 }
 
 /// A usage error quotes the argument at fault, and a URL may hold a password.

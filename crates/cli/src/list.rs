@@ -1,8 +1,8 @@
 //! `custody list`: a gateway's lists, as tables.
 
 use anyhow::Result;
+use client::api::{AccountName, DepositQuery, DepositStatus};
 use federation::Position;
-use gateway::api::{AccountName, DepositQuery, DepositStatus};
 use operator::lists::{self, Table};
 
 use crate::options::Gateways;

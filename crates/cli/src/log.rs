@@ -2,9 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use client::api::AccountName;
 use federation::{Key, Position, RequestId};
-use follower::{Exported, Federation, replica::Pruned};
-use gateway::api::AccountName;
+use follower::{Exported, Federation};
+use replica::Pruned;
 use serde_json::json;
 
 use crate::{
@@ -92,7 +93,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             )
         }
         Command::Prune { config, format } => {
-            let done = follower::replica::prune(&service::config::load(&config)?, &config).await?;
+            let done = replica::prune(&service::config::load(&config)?, &config).await?;
             let Pruned { pruned, first_kept, reason } = &done;
             format.print_as(
                 &done,

@@ -9,10 +9,10 @@ use bitcoin::{Amount, OutPoint, Txid};
 use federation::governance::Action;
 use federation::{Digest, Height, Key, Rules};
 use follower::Federation;
+use operator::card;
 use operator::checks::Checks;
 use operator::log::Log;
 use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation, Standing};
-use operator::{card, files};
 use serde_json::json;
 
 use crate::options::{Gateways, NewReplicas, PassphraseFile};
@@ -188,7 +188,7 @@ enum NewAction {
         #[arg(long, value_name = "HEIGHT", conflicts_with_all = ["deposits", "account", "all"])]
         late_through: Option<u32>,
         /// The account to credit, as `ll1…` [default: the one in each memo].
-        #[arg(long, value_parser = operator::payee)]
+        #[arg(long, value_parser = client::words::payee)]
         account: Option<Key>,
         #[command(flatten, next_help_heading = "For dust that only gateways list")]
         gateways: Gateways,
@@ -196,7 +196,7 @@ enum NewAction {
     /// Pay an account from the reserve, as to repay a sponsor. The money leaves as an ordinary withdrawal.
     Disburse {
         /// The account to credit, as `ll1…`.
-        #[arg(long, value_parser = operator::payee)]
+        #[arg(long, value_parser = client::words::payee)]
         account: Key,
         /// The amount, in satoshis.
         #[arg(long, value_name = "SAT", value_parser = clap::value_parser!(u64).range(1..=Amount::MAX_MONEY.to_sat()))]
@@ -245,7 +245,7 @@ impl NewCommittee {
 
 fn held_deposit(text: &str) -> Result<(OutPoint, Option<Key>)> {
     Ok(match text.split_once('=') {
-        Some((deposit, account)) => (deposit.parse()?, Some(operator::payee(account)?)),
+        Some((deposit, account)) => (deposit.parse()?, Some(client::words::payee(account)?)),
         None => (text.parse()?, None),
     })
 }
@@ -286,7 +286,7 @@ impl NewAction {
 pub fn run(Args { command, source, format }: Args) -> Result<()> {
     if let Command::Approve { motion, id, key, passphrase, out } = command {
         service::harden();
-        let proposal = Proposal::read(&motion, &files::read_genesis(&source.genesis)?.id)?;
+        let proposal = Proposal::read(&motion, &operator::genesis::read(&source.genesis)?.id)?;
         confirm(&proposal, id)?;
         proposal.approve(&key.open(&passphrase)?)?.write(&out)?;
         let text = format!("Approved. Take {} to any machine that can reach the bulletin.", out.display());

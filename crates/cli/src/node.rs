@@ -24,9 +24,7 @@ pub fn run(Args { config }: Args, node: fn(&Path) -> Result<()>) -> Result<()> {
 
 /// The replica has threads of its own. This runtime serves its follower, its probes and its snapshots.
 pub(crate) fn bulletin(file: &Path) -> Result<()> {
-    block_on(async {
-        Ok(follower::replica::run(service::config::load(file)?, file, service::shutdown()).await?)
-    })
+    block_on(async { Ok(replica::run(service::config::load(file)?, file, service::shutdown()).await?) })
 }
 
 pub(crate) fn gateway(file: &Path) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use client::{Authorities, check_url};
 use federation::Key;
-use gateway::client::{Authorities, check_url};
 use keys::KeyFile;
 use operator::custodian::{Custodian, read_key};
 use operator::{card, motion::ReplicaChanges};
@@ -28,8 +28,8 @@ pub(crate) struct Gateways {
 }
 
 impl Gateways {
-    pub(crate) fn client(&self) -> gateway::Client {
-        gateway::Client::trusting(self.ca.clone(), self.urls.iter().flatten())
+    pub(crate) fn client(&self) -> client::Client {
+        client::Client::trusting(self.ca.clone(), self.urls.iter().flatten())
     }
 }
 

@@ -67,7 +67,7 @@ pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error 
     eprintln!("handing over to {}", program.display());
     let mut command = Command::new(program);
     command.arg0(&release).env(STARTED_AS, &started_as);
-    command.env(WENT_BACK_TO, went_back_to).envs(follower::replica::for_the_next_release());
+    command.env(WENT_BACK_TO, went_back_to).envs(replica::for_the_next_release());
     let failure = command.args(arguments).args(more).exec();
     error.context(format!("cannot run `{}`: {failure}", program.display()))
 }

@@ -10,7 +10,7 @@ pub fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// The same, for a command that is patient with gateways. It does not wait out a wrong password or certificate.
 pub(crate) fn block_on_gateways<T>(
-    gateways: &gateway::Client,
+    gateways: &client::Client,
     command: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let barred = async {

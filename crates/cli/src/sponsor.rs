@@ -48,7 +48,7 @@ enum Command {
         #[arg(long, value_name = "HEIGHT", default_value_t = 0)]
         from: u32,
         /// Check any sponsor by its address, with no configuration and no key.
-        #[arg(long, requires_all = ["ledger", "first_block"], value_parser = gateway::api::pasted_address)]
+        #[arg(long, requires_all = ["ledger", "first_block"], value_parser = client::api::pasted_address)]
         address: Option<Address<NetworkUnchecked>>,
         /// With --address: your own ledger node.
         #[arg(long, value_name = "URL", requires = "address")]
@@ -60,7 +60,7 @@ enum Command {
     /// Empty the wallet of a sponsor that has been stopped.
     Drain {
         /// The address to pay.
-        #[arg(long, value_name = "ADDRESS", value_parser = gateway::api::pasted_address)]
+        #[arg(long, value_name = "ADDRESS", value_parser = client::api::pasted_address)]
         to: Address<NetworkUnchecked>,
     },
 }

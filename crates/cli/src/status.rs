@@ -1,7 +1,7 @@
 //! `custody status`: the federation on one screen.
 
 use anyhow::Result;
-use gateway::client::Error;
+use client::Error;
 use operator::status::{LogStatus, Status};
 
 use crate::options::Gateways;

@@ -53,7 +53,7 @@ pub fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn watch(gateway: &gateway::Client, args: &Args) -> Result<Progress> {
+async fn watch(gateway: &client::Client, args: &Args) -> Result<Progress> {
     let goal = match args.until {
         Until::Active => Stage::Sweeping,
         Until::Retired => Stage::Done,

@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::oneshot, time::sleep};
 use walkdir::WalkDir;
 
-use crate::{Error, Federation, replica::Census};
+use crate::{Error, Federation, census::Census};
 
 const GAUGE: &str = "node_disk_unbounded";
 const LOOK_EVERY: Duration = Duration::from_secs(1);

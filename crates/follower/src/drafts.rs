@@ -8,12 +8,13 @@ use std::{
 use crate::Error;
 
 /// A new folder beside the output, which goes when this is dropped.
-pub(crate) struct Drafts {
+pub struct Drafts {
     folder: PathBuf,
     output: PathBuf,
 }
 
 impl Drafts {
+    /// A folder for one run of a command.
     pub fn beside(output: &Path) -> Result<Self, Error> {
         Self::numbered(output, rand::random())
     }
@@ -30,6 +31,7 @@ impl Drafts {
         Ok(Self { folder, output: output.into() })
     }
 
+    /// Where to write a draft.
     pub fn file(&self, name: &str) -> PathBuf {
         self.folder.join(name)
     }

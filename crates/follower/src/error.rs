@@ -86,7 +86,8 @@ pub enum Error {
 }
 
 impl Error {
-    pub(crate) fn file(file: impl Into<PathBuf>, problem: impl Display) -> Self {
+    /// A problem with this file.
+    pub fn file(file: impl Into<PathBuf>, problem: impl Display) -> Self {
         Self::File { file: file.into(), problem: problem.to_string() }
     }
 }

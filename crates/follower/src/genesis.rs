@@ -41,11 +41,12 @@ pub struct Federation {
     pub(crate) mirrors: BTreeSet<String>,
     /// Where this node must use other addresses than a card lists.
     pub(crate) client_addresses: Moved,
-    pub(crate) peer_addresses: Moved,
+    /// The same for calls between replicas.
+    pub peer_addresses: Moved,
     /// Folders of snapshots that stand in for bookmarks, each with the signer, if any, that must have made them.
     pub(crate) borrowed: Vec<(PathBuf, Option<Key>)>,
     /// The cuts that it takes, oldest first.
-    pub(crate) cuts: Vec<Arc<CutFile>>,
+    pub cuts: Vec<Arc<CutFile>>,
     path: PathBuf,
 }
 
@@ -147,6 +148,6 @@ pub(crate) fn read_mirrors(path: &Path) -> Result<BTreeSet<String>, Error> {
 }
 
 /// Gives up on a bulletin that stays silent.
-pub(crate) async fn patiently<T>(answer: impl Future<Output = T>) -> Result<T, Error> {
+pub async fn patiently<T>(answer: impl Future<Output = T>) -> Result<T, Error> {
     tokio::time::timeout(PATIENCE, answer).await.map_err(|_| Error::Unreachable)
 }

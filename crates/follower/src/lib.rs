@@ -12,13 +12,12 @@
 
 pub mod anchor;
 mod archive;
-pub mod audit;
 pub mod bound;
+pub mod census;
 mod config;
 pub mod cut;
 mod dissent;
 mod drafts;
-mod epoch_view;
 mod error;
 mod export;
 mod follower;
@@ -34,7 +33,6 @@ mod reader;
 pub mod records;
 mod release;
 mod reopening;
-pub mod replica;
 pub mod snapshots;
 mod stored;
 pub mod tally;
@@ -47,11 +45,13 @@ pub use bulletin::{Cluster, Fork, Hash, LINGER, Refused, ReplicaInfo, Voter};
 
 pub use crate::{
     config::{Config, Recovery},
-    epoch_view::EpochView,
+    drafts::Drafts,
     error::Error,
     export::Exported,
     follower::{Follower, Options},
-    genesis::{Federation, MIRRORS},
+    genesis::{Federation, MIRRORS, patiently},
+    moved::Moved,
+    open::Run,
     poller::poll_bytes_per_s,
     progress::{Doubt, Progress},
     reader::Reader,

@@ -25,7 +25,7 @@ pub fn new(federation: Digest, identity: Arc<Secret>) -> Member {
 }
 
 /// Those whose signatures are of this message.
-pub(crate) fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key, [u8; 64])]) -> Vec<Key> {
+pub fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key, [u8; 64])]) -> Vec<Key> {
     let message = digest(federation, message);
     let claim = |(key, signature): &(Key, [u8; 64])| {
         Some(Claim {

@@ -11,7 +11,7 @@ use crate::Error;
 
 /// The table `peers` or `follower.replicas`.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Moved(Vec<Entry>);
+pub struct Moved(Vec<Entry>);
 
 #[derive(Clone, Debug)]
 struct Entry {

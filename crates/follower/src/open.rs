@@ -17,17 +17,19 @@ static MAX_THREADS: LazyLock<usize> =
 
 /// Consecutive blocks that are opened together, so that history keeps all threads busy.
 #[derive(Default)]
-pub(crate) struct Run {
+pub struct Run {
     blocks: Vec<Block>,
     entries: usize,
 }
 
 impl Run {
+    /// Adds the next block.
     pub fn push(&mut self, block: Block) {
         self.entries += block.entries.len();
         self.blocks.push(block);
     }
 
+    /// Whether it is long enough to be opened.
     pub fn is_full(&self) -> bool {
         self.entries >= RUN_ENTRIES || self.blocks.len() >= RUN_BLOCKS
     }

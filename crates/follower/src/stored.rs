@@ -15,7 +15,7 @@ use crate::{Error, Federation, anchor::Anchor};
 
 impl Federation {
     /// An export of this volume that begins at this height or earlier. A cut's comes first, since it may have dropped the archive's.
-    pub(crate) fn stored(&self, volume: &Volume, from: u64) -> Option<Part> {
+    pub fn stored(&self, volume: &Volume, from: u64) -> Option<Part> {
         let in_a_cut = self.cuts.iter().find_map(|file| file.part(&volume.namespace.0, from)).cloned();
         in_a_cut.or_else(|| Some(self.archive_path(volume)).filter(|path| path.exists()).map(Part::whole))
     }

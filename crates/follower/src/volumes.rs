@@ -88,7 +88,7 @@ impl Federation {
     }
 
     /// Takes in a trusted volume, if it is the next.
-    pub(crate) fn learn(&self, volume: &Arc<Volume>) {
+    pub fn learn(&self, volume: &Arc<Volume>) {
         let is_new = self.volumes.send_if_modified(|known| {
             let is_next = volume.number == known.len() as u64;
             known.extend(is_next.then(|| Arc::clone(volume)));

@@ -1,4 +1,4 @@
-//! The federation's HTTP API, and a [`Client`] for it. A gateway holds no key, and any number may be lost.
+//! The federation's HTTP API. A gateway holds no key, and any number may be lost.
 //!
 //! ```text
 //!  log ─► follower ─► indexer ─► index ─► view ─► answers ─► http
@@ -16,8 +16,6 @@
 //! of it is a prefix, and the gateway replays the rest before it answers. No answer waits for a disk to sync.
 
 mod answers;
-pub mod api;
-pub mod client;
 mod config;
 mod error;
 mod gauges;
@@ -40,9 +38,7 @@ mod view;
 mod waiters;
 mod waits;
 
-pub use answers::funds::reserves;
 pub use answers::replicas::spare_beside;
-pub use client::Client;
 pub use config::Config;
 pub use error::Error;
 pub use node::run;

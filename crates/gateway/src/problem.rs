@@ -1,20 +1,13 @@
 //! Every way in which a call can fail, with its status and its stable code.
 
-use axum::{
-    Json,
-    http::{HeaderValue, StatusCode, header},
-    response::{IntoResponse, Response},
-};
+use axum::http::StatusCode;
 use bitcoin::Network;
+use client::api::{BadAddress, Problem};
 use federation::{
     AddressNumber, Position,
     withdrawals::{Deferral, Refusal},
 };
 use serde::Serialize;
-
-use crate::api::{BadAddress, Problem};
-
-pub(crate) const CONTENT_TYPE: &str = "application/problem+json";
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Fault {
@@ -98,7 +91,8 @@ impl Fault {
             Self::Unbalanced => (503, "unbalanced".into()),
             Self::Archived(_) => (503, "archived".into()),
         };
-        let title = status_code(status).canonical_reason().unwrap_or_default().into();
+        let title =
+            StatusCode::from_u16(status).ok().and_then(|it| it.canonical_reason()).unwrap_or_default().into();
         Problem {
             kind: "about:blank".into(),
             title,
@@ -109,21 +103,6 @@ impl Fault {
             price: None,
         }
     }
-}
-
-impl IntoResponse for Problem {
-    fn into_response(self) -> Response {
-        let status = status_code(self.status);
-        let mut response = (status, [(header::CONTENT_TYPE, CONTENT_TYPE)], Json(self)).into_response();
-        if status == StatusCode::SERVICE_UNAVAILABLE {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
-        }
-        response
-    }
-}
-
-fn status_code(status: u16) -> StatusCode {
-    StatusCode::from_u16(status).expect("every fault has a valid status")
 }
 
 /// A reason's code is the name that events give it.

@@ -9,7 +9,7 @@ use std::{
 use federation::genesis::Replica;
 use follower::{
     Cluster, Federation, ReplicaInfo,
-    replica::{Census, Health},
+    census::{Census, Health},
 };
 use futures::future::join_all;
 use parking_lot::Mutex;

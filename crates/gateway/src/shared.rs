@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use client::api::{Problem, Replicas};
 use federation::State;
 use follower::{Progress, Writer};
 use parking_lot::Mutex;
@@ -12,7 +13,6 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     answers::{self, doubt::Doubt},
-    api::{Problem, Replicas},
     places::Places,
     present::Present,
     problem::Fault,

@@ -3,12 +3,11 @@
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
+use client::api::{SponsorState, SponsorWallet};
 use federation::Amount;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reqwest::{Client, redirect::Policy};
-
-use crate::api::{SponsorState, SponsorWallet};
 
 const SCRAPE_INTERVAL: Duration = Duration::from_secs(2);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);

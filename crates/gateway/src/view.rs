@@ -2,13 +2,10 @@
 
 use std::sync::Arc;
 
+use client::api::{List, Page, Problem};
 use federation::{Key, Position, RULES, RequestId, State, sheets::Mark};
 
-use crate::{
-    api::{List, Page, Problem},
-    index::Snapshot,
-    problem::Fault,
-};
+use crate::{index::Snapshot, problem::Fault};
 
 /// The federation at one position of the log. Each answer is made from one view.
 pub(crate) struct View {

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use client::api::{WaitSecond, Waits};
 use federation::{Event, Sequence, State, Timestamp};
 
-use crate::api::{WaitSecond, Waits};
 use crate::index::Snapshot;
 
 const HISTORY_MS: u64 = 600_000;

@@ -3,13 +3,15 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
+use client::{
+    Client,
+    api::{AccountName, Date, Found, Line, SearchQuery, Statement, StatementQuery},
+    depositor::describe,
+    words::{date, sat, word},
+};
 use federation::{Key, Position};
-use gateway::Client;
-use gateway::api::{AccountName, Date, Found, Line, SearchQuery, Statement, StatementQuery};
 
-use crate::depositor::describe;
 use crate::lists::{Row, Table, all_pages, or_dash};
-use crate::words::{date, sat, word};
 
 /// Every line between these dates. It fails unless some gateway has them all.
 pub async fn statement(

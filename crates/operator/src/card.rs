@@ -8,8 +8,9 @@ use bitcoin::secp256k1::schnorr::Signature;
 use federation::{Card, Digest, Key, genesis::Replica};
 use keys::{ReplicaKey, SignerKeys};
 use serde::{Deserialize, Serialize};
+use service::files;
 
-use crate::{custodian::Custodian, files};
+use crate::custodian::Custodian;
 
 /// A member's card that lacks only its custodian's signature.
 #[derive(Serialize, Deserialize)]

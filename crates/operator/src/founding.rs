@@ -5,17 +5,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::Network;
+use client::words::{payee, sat};
 use federation::genesis::{BalancesFile, Charter, Replica};
 use federation::volume::MIN_REPLICAS;
 use federation::{Amount, Committee, Digest, Genesis, Key, Params, Rules};
 use serde::Serialize;
+use service::files::{self, Readers};
 
 use crate::card::{self, Summary};
 use crate::defaults::{self, Listed};
-use crate::files::{self, Readers};
 use crate::links::{Links, least_phase_ms};
 use crate::table;
-use crate::words::{payee, sat};
 
 /// The defaults of these suit a devnet, whose blocks are quick and cheap, and would do harm on a real network.
 const CHOSEN_OFF_REGTEST: [&str; 7] = [

@@ -8,36 +8,25 @@
 //! Each answer serialises for programs, and displays for people with a tab between columns.
 
 pub mod books;
-mod canvass;
 pub mod card;
 pub mod checks;
-pub mod completeness;
 pub mod config;
 pub mod custodian;
 pub mod cut;
 mod defaults;
-pub mod depositor;
-pub mod files;
 pub mod founding;
+pub mod genesis;
 pub mod inquiry;
-pub mod instructions;
 pub mod links;
 pub mod lists;
 pub mod log;
 pub mod motion;
-pub mod ownership;
 pub mod pause;
 pub mod progress;
-pub mod proven;
 pub mod rehearsal;
 pub mod renewal;
-pub mod reserves;
 pub mod scratch;
 pub mod setup;
 pub mod spreadsheet;
 pub mod status;
 pub mod table;
-pub mod trust;
-mod words;
-
-pub use words::{cover, payee};

@@ -1,8 +1,8 @@
 //! An operator's vote to pause. It goes straight to the replicas, so it needs neither a gateway nor a running signer.
 
 use anyhow::{Result, bail, ensure};
+use client::api::Pause;
 use federation::{Key, State, Statement};
-use gateway::api::Pause;
 use keys::SignerKeys;
 use tokio::time::Instant;
 

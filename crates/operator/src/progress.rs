@@ -3,12 +3,13 @@
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
+use client::{
+    Client,
+    api::{Ceremony, CeremonyPhase, Motion, RotationPhase, Status},
+    words::{names, span, word},
+};
 use federation::Epoch;
-use gateway::Client;
-use gateway::api::{Ceremony, CeremonyPhase, Motion, RotationPhase, Status};
 use serde::Serialize;
-
-use crate::words::{names, span, word};
 
 /// A rotation, or the founding.
 #[derive(Serialize)]

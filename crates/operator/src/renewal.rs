@@ -8,11 +8,13 @@ use anyhow::{Context, Result, ensure};
 use federation::{Card, Key};
 use keys::{KeyFile, Passphrase, SignerKeys, WorkFactor};
 use serde::Serialize;
-use service::config::resolve;
+use service::{
+    config::resolve,
+    files::{self, Readers},
+};
 use toml_edit::{DocumentMut, value};
 
 use crate::card::{Draft, Summary};
-use crate::files::{self, Readers};
 
 /// What a member has today, and where its next signer is to be.
 pub struct Renewal {

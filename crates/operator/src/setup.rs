@@ -8,11 +8,11 @@ use std::path::{Path, PathBuf, absolute};
 use anyhow::{Context, Result, bail, ensure};
 use federation::{Card, Genesis, Key};
 use keys::{KeyFile, Passphrase, ReplicaKey, SignerKeys, SponsorKey, WorkFactor};
+use service::files::{self, Readers};
 
 use crate::card::{self, Draft, Summary};
 use crate::config::{self, Role};
 use crate::custodian::Custodian;
-use crate::files::{self, Readers};
 
 /// The port in a signer's template.
 pub const USUAL_PORT: u16 = 7100;
@@ -236,7 +236,7 @@ impl Folder {
         // The release of rules 2 replays its own volumes with this file, and has no such field.
         if role == Role::Gateway
             && Path::new(SPONSOR_KEY).exists()
-            && files::read_genesis(genesis)?.charter.rules.0 > 2
+            && crate::genesis::read(genesis)?.charter.rules.0 > 2
         {
             settings.push(("sponsors".into(), format!(r#"{{ ours = "127.0.0.1:{}" }}"#, ports[6])));
         }
@@ -245,8 +245,8 @@ impl Folder {
 }
 
 fn copy_genesis(from: &Path) -> Result<()> {
-    let genesis = files::read_genesis(from)?;
-    let is_foreign = Path::new(GENESIS).exists() && files::read_genesis(GENESIS.as_ref())?.id != genesis.id;
+    let genesis = crate::genesis::read(from)?;
+    let is_foreign = Path::new(GENESIS).exists() && crate::genesis::read(GENESIS.as_ref())?.id != genesis.id;
     ensure!(
         !is_foreign,
         "the {GENESIS} in this folder is another federation's. If that never started, delete the file"

@@ -1,12 +1,12 @@
 //! Lists as CSV. The columns are the API's fields, amounts are satoshis, and times are dates in UTC.
 
 use anyhow::{Result, ensure};
+use client::words::date;
 use federation::{Position, Timestamp};
 use serde::Serialize;
 use serde_json::Value;
 
 use crate::lists::{Row, Table};
-use crate::words::date;
 
 impl<T: Row + Serialize> Table<T> {
     /// A file has no place for a warning, so this fails unless the list is whole and current.

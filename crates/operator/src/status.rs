@@ -3,15 +3,14 @@
 use std::fmt;
 
 use anyhow::{Result, ensure};
+use client::{
+    Client,
+    api::{self, Alarm, Health, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff},
+    words::{cover, date, names, sat, span, word},
+};
 use federation::bequests::KeyState;
 use federation::{Epoch, FeeRate};
-use gateway::Client;
-use gateway::api::{
-    self, Alarm, Health, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff,
-};
 use serde::Serialize;
-
-use crate::words::{cover, date, names, sat, span, word};
 
 /// What `custody status` shows: `/v1/status`, and the other reads that an operator wants with it.
 #[derive(Serialize)]
@@ -21,7 +20,7 @@ pub struct Status {
     reserves: Reserves,
     keys: Vec<KeyMargin>,
     /// The epochs that have retired, each with the state of its key.
-    retired: Vec<follower::EpochView>,
+    retired: Vec<api::EpochView>,
     /// The signers that are still needed.
     members: Vec<Member>,
     replicas: Replicas,
@@ -132,7 +131,7 @@ impl fmt::Display for Status {
 }
 
 /// One line for a run of retired epochs whose keys are in the same hands.
-fn write_retired(f: &mut fmt::Formatter<'_>, alike: &[follower::EpochView]) -> fmt::Result {
+fn write_retired(f: &mut fmt::Formatter<'_>, alike: &[api::EpochView]) -> fmt::Result {
     let epochs = match alike {
         [first, .., last] => format!("Epochs {} to {}", first.epoch, last.epoch),
         _ => format!("Epoch {}", alike[0].epoch),

@@ -91,7 +91,7 @@ async fn show(devnet: &Devnet, say: &dyn Fn(String)) -> Result<Value> {
         bail!("{violation}");
     }
     say("checked against the ledger's record: all five promises are kept".into());
-    let audit = follower::audit::live(devnet.federation(), None).await?;
+    let audit = audit::live(devnet.federation(), None).await?;
     ensure!(audit.ok, "the audit failed: {}", serde_json::to_string(&audit.failure)?);
     say(format!(
         "audit: {} blocks of the log replayed with no secrets; keys and books are right",

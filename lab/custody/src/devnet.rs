@@ -155,13 +155,13 @@ enum Motion {
         deposit: OutPoint,
         /// The account to credit.
         #[arg(long)]
-        account: gateway::api::AccountName,
+        account: client::api::AccountName,
     },
     /// Pay an account from the reserve.
     Disburse {
         /// The account to credit.
         #[arg(long)]
-        account: gateway::api::AccountName,
+        account: client::api::AccountName,
         /// In satoshis.
         #[arg(long, value_name = "SAT")]
         amount: u64,

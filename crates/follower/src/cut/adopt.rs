@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep};
 use super::file::CutFile;
 use crate::{
     Doubt, Error, Federation, Progress,
+    census::Health,
     records::{Records, create_file, names},
     reopening::stamp,
-    replica::Health,
     snapshots::{Snapshot, Store, blocking},
 };
 
@@ -34,7 +34,8 @@ const ASK_EVERY: Duration = Duration::from_secs(3);
 
 /// A node's data folder.
 #[derive(Clone)]
-pub(crate) struct Folder {
+pub struct Folder {
+    /// Where it is.
     pub path: PathBuf,
     /// The signer that has signed its snapshots.
     pub signer: Option<Key>,

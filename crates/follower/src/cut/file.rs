@@ -26,10 +26,10 @@ const MAX_SIGNED_BYTES: usize = 1 << 20;
 
 /// A well-formed one. No signature has been checked.
 #[derive(Debug)]
-pub(crate) struct CutFile {
-    pub path: PathBuf,
-    pub signed: SignedCut,
-    pub volumes: Vec<(Header, Part)>,
+pub struct CutFile {
+    pub(crate) path: PathBuf,
+    pub(crate) signed: SignedCut,
+    pub(crate) volumes: Vec<(Header, Part)>,
 }
 
 impl CutFile {
@@ -55,6 +55,7 @@ impl CutFile {
         })
     }
 
+    /// What the custodians have signed.
     pub fn cut(&self) -> &Cut {
         &self.signed.cut
     }

@@ -1,6 +1,6 @@
 //! The [cut](federation::cut) in a node.
 //!
-//! A retired committee could forge a cut, so none is taken from the network. An operator puts its [`file`] beside the genesis file, as
+//! A retired committee could forge a cut, so none is taken from the network. An operator puts its [`mod@file`] beside the genesis file, as
 //! `cut-1`, `cut-2` and so on, and every reader makes the cut block from that.
 //!
 //! ```text
@@ -9,8 +9,8 @@
 //!
 //! All that is here blocks, and needs no replica.
 
-pub(crate) mod adopt;
-pub(crate) mod file;
+pub mod adopt;
+pub mod file;
 mod make;
 mod replay;
 pub(crate) mod stop;
@@ -81,7 +81,7 @@ impl Federation {
     }
 
     /// The cut that ends this volume.
-    pub(crate) fn cut_of(&self, volume: &Volume) -> Option<&CutFile> {
+    pub fn cut_of(&self, volume: &Volume) -> Option<&CutFile> {
         self.cuts.iter().map(|file| &**file).find(|file| file.cut().volume == volume.number)
     }
 
@@ -91,7 +91,7 @@ impl Federation {
     }
 
     /// The height and hash of the last block that a finished volume's replicas have ordered. A cut may have left it none.
-    pub(crate) fn ordered_end(&self, volume: &Volume) -> Option<(u64, Hash)> {
+    pub fn ordered_end(&self, volume: &Volume) -> Option<(u64, Hash)> {
         let next = self.volumes.borrow().get(volume.number as usize + 1).cloned();
         let amended = next.map(|next| Anchor { position: next.base, hash: next.parent.0 });
         let Anchor { position, hash } = self.cut_of(volume).map(CutFile::last_kept).or(amended)?;

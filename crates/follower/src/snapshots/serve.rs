@@ -19,7 +19,8 @@ use super::Store;
 
 const CHUNK_BYTES: usize = 256 << 10;
 
-pub(crate) fn router(store: Store) -> Router {
+/// Serves these snapshots and their pages to other nodes.
+pub fn router(store: Store) -> Router {
     Router::new()
         .route("/snapshots", get(list))
         .route("/snapshots/{checkpoint}", get(download))

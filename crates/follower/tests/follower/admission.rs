@@ -2,8 +2,8 @@
 
 use bulletin::{Class, Limits, Sighting};
 use federation::{Event, Statement};
-use follower::replica::{admit, admit_all};
 use futures::future::join_all;
+use replica::{admit, admit_all};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpSocket,

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
 use federation::{Checkpoint, Position, State};
-use follower::{Error, Follower, Options, anchor::Anchor, audit};
+use follower::{Error, Follower, Options, anchor::Anchor};
 use tokio::{task::AbortHandle, time::timeout};
 
 use crate::{

@@ -2,8 +2,9 @@
 
 use std::{fs, time::Duration};
 
+use client::api::EpochView;
 use federation::{Checkpoint, Digest, Position, Statement};
-use follower::{EpochView, Error, Exported, audit};
+use follower::{Error, Exported};
 
 use crate::{
     member::Member,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use audit::Auditor;
 use bitcoin::{Amount, ScriptBuf};
 use bulletin::Block;
 use federation::{
@@ -10,7 +11,6 @@ use federation::{
     governance::{Action, Motion},
     settlement::Memo,
 };
-use follower::audit::Auditor;
 
 use crate::{member::Member, site::Site};
 

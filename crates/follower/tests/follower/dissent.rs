@@ -5,7 +5,7 @@ use federation::{
     governance::{Action, Motion},
     settlement::{Observation, Report},
 };
-use follower::{Error, Federation, Options, audit};
+use follower::{Error, Federation, Options};
 
 use crate::{
     member::Member,

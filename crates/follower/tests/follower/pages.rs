@@ -8,7 +8,7 @@ use federation::{
     page::{MAX_BYTES, Page, SLOTS},
     settlement::Memo,
 };
-use follower::{Follower, audit, snapshots::Snapshot};
+use follower::{Follower, snapshots::Snapshot};
 use futures::future::join_all;
 use operator::rehearsal;
 use parking_lot::Mutex;

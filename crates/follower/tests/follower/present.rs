@@ -10,7 +10,6 @@ use std::{
 use bulletin::Hash;
 use ed25519_dalek::{Signer, SigningKey};
 use federation::{Position, Statement};
-use follower::audit;
 use keys::SignerKeys;
 use operator::log::Log;
 use threshold::Secret;

@@ -15,7 +15,7 @@ use federation::{
     governance::{Action, Motion},
 };
 use follower::{
-    Error, Federation, Follower, Options, Recovery, Update, Writer, anchor::Anchor, records::Batch, replica,
+    Error, Federation, Follower, Options, Recovery, Update, Writer, anchor::Anchor, records::Batch,
 };
 use futures::future::join_all;
 use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};

@@ -9,7 +9,7 @@ use federation::{
     governance::{Action, Motion},
     volume::ReplicaSignature,
 };
-use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader, replica::Holdings};
+use follower::{Federation, Follower, LINGER, MIRRORS, Options, Reader, census::Holdings};
 use keys::{KeyFile, ReplicaKey};
 use tokio::{
     task::{AbortHandle, JoinSet},

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use bitcoin::{Address, Amount, Txid};
+use client::api::*;
 use federation::{FeeRate, Key, Purpose, Sequence, State, vault::Flight, withdrawals::Refusal};
 
 use crate::{
-    api::*,
     index::{Decision, DepositRecord, Outcome, PartRecord},
     view::View,
 };
@@ -123,37 +123,6 @@ pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: Dep
         },
         released: release.is_some(),
         lost: held.is_some_and(|reason| state.is_lost_deposit(&deposit, reason)),
-    }
-}
-
-/// What `/v1/reserves` says of this state.
-pub fn reserves(state: &State, caught_up: bool) -> Reserves {
-    let books = state.books();
-    let coins = books.coins.iter().map(|(&epoch, &holdings)| EpochCoins {
-        epoch,
-        state: state.epoch(epoch).map(|record| state.epoch_state(record)),
-        holdings,
-    });
-    Reserves {
-        position: state.position(),
-        caught_up,
-        coins: coins.collect(),
-        assets: books.assets(),
-        young: books.young(),
-        balances: books.balances,
-        unsettled: books.unsettled,
-        held: books.held,
-        lost: books.lost,
-        liabilities: books.liabilities(),
-        reserve: books.reserve,
-        reserve_floor: state.params().reserve_floor,
-        sweep_cost: state.sweep_cost(),
-        balanced: books.is_balanced(),
-        missing: books.missing,
-        frozen: books.frozen,
-        frozen_held: books.frozen_held,
-        unattended: state.unattended(&books),
-        shortfall: books.shortfall,
     }
 }
 

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeSet;
 
-use federation::withdrawals::Deferral;
-
-use super::doubt::Doubt;
-use crate::api::{
+use client::api::{
     Alarm, Health,
     HealthLevel::{self, Critical, Healthy, Unknown, Warning},
     Intake, KeyMargin, Replicas, Severity, SponsorState, SponsorWallet,
 };
+use federation::withdrawals::Deferral;
+
+use super::doubt::Doubt;
 
 /// With these alarms, some requests fail although their accounts could pay.
 const SELECTIVE: [&str; 2] = ["reserve_low", "liquidity_short"];

@@ -1,11 +1,9 @@
 //! The federation at one confirmed block, for the dashboard.
 
+use client::api::{DepositStatus, EpochView, KnownState, Members, Replicas, Reserves, Waits};
+
 use super::{doubt::Doubt, funds, members, rotation, status};
-use crate::{
-    api::{DepositStatus, EpochView, KnownState, Members, Replicas, Waits},
-    index::DepositList,
-    view::View,
-};
+use crate::{index::DepositList, view::View};
 
 /// Of held deposits, and of stuck transactions.
 const LISTED: usize = 10;
@@ -23,7 +21,7 @@ pub(crate) fn known(view: &View, doubt: &Doubt, replicas: &Replicas, waits: Wait
     let lost = state.vault().lost_with_deposits();
     KnownState {
         status: status::status(view, caught_up, doubt.stalled_for, doubt.unconfirmed_for),
-        reserves: funds::reserves(state, caught_up),
+        reserves: Reserves::of(state, caught_up),
         members: Members { caught_up, ..members::members(state, replicas) },
         waits,
         epochs,

@@ -5,13 +5,11 @@
 
 use std::{collections::BTreeSet, net::IpAddr};
 
+use client::api::{Leaving, Replica, Replicas, SwitchOff};
 use federation::{Card, State, genesis, governance::Action};
-use follower::replica::Census;
+use follower::census::Census;
 
-use crate::{
-    api::{Leaving, Replica, Replicas, SwitchOff},
-    replicas::{ReplicaWatch, Seen},
-};
+use crate::replicas::{ReplicaWatch, Seen};
 
 pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     let seen = watch.seen();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use client::api::*;
 use federation::{
     Committee, Digest, Purpose, State,
     books::Tally,
@@ -11,7 +12,7 @@ use federation::{
 };
 
 use super::{members, names};
-use crate::{api::*, view::View};
+use crate::view::View;
 
 /// A ceremony outranks a motion, so that no lone custodian can hide a handover behind a proposal.
 pub(crate) fn rotation(state: &State) -> Option<Rotation> {

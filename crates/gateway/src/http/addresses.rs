@@ -1,6 +1,7 @@
 //! `/v1/addresses`.
 
 use axum::{Json, extract::State};
+use client::api::*;
 use federation::{AddressNumber, Position, Sequence};
 
 use super::{
@@ -9,7 +10,7 @@ use super::{
     extract::{Body, Present, Query, Segments, page_size},
     withdrawals::{DEFAULT_PAGE, decide},
 };
-use crate::{api::*, index::Decision, problem::Fault, view::View};
+use crate::{index::Decision, problem::Fault, view::View};
 
 /// Opens a deposit address for the account in `address`, and waits for the log to decide it. The `amount` must be 0.
 #[utoipa::path(post, path = "/v1/addresses", operation_id = "open_address", request_body = SignedRequest, responses(

@@ -6,14 +6,10 @@
 
 use std::ops::Range;
 
+use client::api::{Page, Problem};
 use federation::{Position, Sequence};
 
-use crate::{
-    api::{Page, Problem},
-    index::Place,
-    problem::Fault,
-    view::View,
-};
+use crate::{index::Place, problem::Fault, view::View};
 
 /// The point before key 0. An empty `after` would be none, which means "wherever this gateway's history begins".
 const BEFORE_ALL: &str = "-1";

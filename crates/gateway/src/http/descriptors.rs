@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use axum::Json;
+use client::api::List;
 use federation::{Key, State};
 use miniscript::descriptor::checksum::desc_checksum;
 use tokio::sync::Semaphore;
 
 use super::extract::Present;
-use crate::api::List;
 
 /// A large vault takes a core for about a second, and anyone may ask.
 static TURN: Semaphore = Semaphore::const_new(1);

@@ -8,6 +8,7 @@ use axum::{
     http::HeaderMap,
     response::sse::{self, KeepAlive, Sse},
 };
+use client::api::{Event, Problem};
 use federation::Position;
 use futures::{Stream, StreamExt};
 use serde::Deserialize;
@@ -18,12 +19,7 @@ use super::{
     Shared,
     extract::{Query, Started},
 };
-use crate::{
-    api::{Event, Problem},
-    index::Place,
-    problem::Fault,
-    view::View,
-};
+use crate::{index::Place, problem::Fault, view::View};
 
 const PAGE_BYTES: usize = 64 * 1024;
 /// Only a write shows that a client has gone, and frees its place.

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
+use client::api::{AlarmQuery, Alarms, Overview, Problem};
 
 use super::{Shared, extract::Query};
 use crate::{
     answers::{alarms, doubt::Doubt, health::Evidence, members, overview::known},
-    api::{AlarmQuery, Alarms, Overview, Problem},
     problem::Fault,
     shared::Gateway,
     view::View,

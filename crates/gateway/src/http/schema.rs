@@ -1,12 +1,11 @@
 //! The parts of the OpenAPI schema that belong to no single route.
 
+use client::api::{self, PROBLEM_JSON};
 use serde_json::{Map, Value, json};
 use utoipa::{
     OpenApi,
     openapi::{self, Content, Ref, ResponseBuilder},
 };
-
-use crate::{api, problem::CONTENT_TYPE};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -46,7 +45,7 @@ pub(super) fn complete_responses(schema: &mut openapi::OpenApi) {
             let openapi::RefOr::T(response) = response else { continue };
             if status != "200" {
                 let problem = Content::new(Some(Ref::from_schema_name("Problem")));
-                response.content.insert(CONTENT_TYPE.into(), problem.into());
+                response.content.insert(PROBLEM_JSON.into(), problem.into());
             } else if response.description.is_empty() {
                 response.description = operation.summary.clone().unwrap_or_default();
             }

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use bitcoin::Txid;
+use client::api::*;
 use federation::{RequestId, Sequence};
 
 use super::{
@@ -11,7 +12,6 @@ use super::{
 };
 use crate::{
     answers::funds,
-    api::*,
     index::{Decision, DepositList, Place, Subject},
     problem::Fault,
     view::View,

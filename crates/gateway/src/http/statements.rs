@@ -2,6 +2,7 @@
 
 use axum::Json;
 use bitcoin::Address;
+use client::api::*;
 use federation::{AddressNumber, Amount, Key};
 
 use super::{
@@ -9,7 +10,6 @@ use super::{
     extract::{MAX_PAGE, Present, Query, Segments, page_size},
 };
 use crate::{
-    api::*,
     index::{Decision, LineRecord, Outcome, Place, Subject},
     problem::Fault,
     view::View,

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use bitcoin::{SignedAmount, Txid};
+use client::api::{LineKind, RequestKind};
 use federation::{
     Amount, Key, Position, State, Timestamp,
     deposits::{Deposit, HoldReason},
@@ -14,7 +15,6 @@ use fjall::{Result, Slice};
 use serde::Deserialize;
 
 use super::{Batch, Error, Index, Place, Snapshot, events::Stored, records::*};
-use crate::api::{LineKind, RequestKind};
 
 /// The next block waits for no more than this many old events.
 const FILED_AT_ONCE: usize = 500;

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeSet, HashSet};
 
+use client::api::WithdrawalStatus::Settled;
 use federation::{
     Position, Sequence, State, Volume,
     sheets::{Header, Mark},
 };
 
 use super::{Batch, Error, Index, Place, Snapshot, events::Stored, records::*};
-use crate::api::WithdrawalStatus::Settled;
 
 /// The next block may wait for this many deletions.
 const DELETED_AT_ONCE: usize = 1_000;

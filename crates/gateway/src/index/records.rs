@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint, Txid};
+use client::api::{DepositStatus, WithdrawalStatus};
 use federation::{
     AddressNumber, Epoch, Event, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
     books::Tally,
@@ -10,8 +11,6 @@ use federation::{
     withdrawals::{MAX_CLOCK_LEAD_MS, Refusal},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-
-use crate::api::{DepositStatus, WithdrawalStatus};
 
 /// The first byte of a key. The release of rules 2 indexes its own blocks here, so tables and records are only ever added.
 #[derive(Clone, Copy)]

@@ -7,10 +7,10 @@ use std::{
 };
 
 use bitcoin::{ScriptBuf, Txid, hashes::Hash};
+use client::api::WithdrawalStatus;
 use federation::{transaction::Payment, *};
 
 use super::{Error, FOLDER, Index, Place, Start, Table, count_blocks, records::Payout, versions};
-use crate::api::WithdrawalStatus;
 
 const BLOCKS: u64 = 40;
 const PER_BLOCK: u64 = 3;

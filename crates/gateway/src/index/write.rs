@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use client::api::{RequestKind, WithdrawalStatus};
 use federation::{
     Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
     deposits::{Deposit, HoldReason},
@@ -14,7 +15,6 @@ use super::{
     events::{Place, Stored},
     records::*,
 };
-use crate::api::{RequestKind, WithdrawalStatus};
 
 /// One block's changes. Later events of the block see those of earlier ones.
 pub(super) struct Batch<'a> {

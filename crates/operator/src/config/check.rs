@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bulletin::Sighting;
+use client::words::names;
 use federation::{Committee, Height, Key, Position};
 use follower::Federation;
 use futures::future::join_all;
 use keys::{KeyFile, ReplicaKey, SignerKeys, SponsorKey};
-use service::DataDir;
-use service::config::{load, resolve};
+use service::{
+    DataDir,
+    config::{load, resolve},
+};
 use tokio::time::timeout;
 
 use super::{ledger, role::Role};
@@ -19,7 +22,6 @@ use crate::card::replica_public_key;
 use crate::checks::Checks;
 use crate::log::Log;
 use crate::scratch::{Scratch, needs_another_release};
-use crate::words::names;
 
 /// How long it looks for the log when too few of the replicas that it knows of answer. Mostly they are just down.
 const LOOK_FOR_SUCCESSORS: Duration = Duration::from_secs(5);
@@ -48,7 +50,7 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             }
         }
         Role::Bulletin => {
-            let config: follower::replica::Config = load(file)?;
+            let config: replica::Config = load(file)?;
             let mut federation = checker.load(&config.follower)?;
             federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
             checker.genesis(&federation)?;

@@ -49,7 +49,7 @@ impl Role {
     pub(super) fn accepts(self, text: &str) -> Result<(), toml::de::Error> {
         match self {
             Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
-            Self::Bulletin => toml::from_str::<follower::replica::Config>(text).map(drop),
+            Self::Bulletin => toml::from_str::<replica::Config>(text).map(drop),
             Self::Gateway => toml::from_str::<gateway::Config>(text).map(drop),
             Self::Sponsor => toml::from_str::<sponsor::process::Config>(text).map(drop),
         }

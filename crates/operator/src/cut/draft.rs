@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
+use client::words::names;
 use federation::cut::{BadCut, BadStop, Cut, SignedCut, Stop};
 use federation::{Digest, Epoch, Key, Rules, State};
 use follower::anchor::Anchor;
 
 use super::{OwnSigner, Summary, check_is_free, check_release, read_stop};
 use crate::motion::ReplicaChanges;
-use crate::words::names;
 
 /// What an operator asks for.
 pub struct Draft {

@@ -15,9 +15,10 @@ use federation::{Digest, RULES, Term};
 use follower::Federation;
 use keys::SignerKeys;
 use serde::{Deserialize, Serialize};
+use service::files;
 
 pub use self::{draft::Draft, summary::Summary};
-use crate::files::{self, check_federation};
+use crate::genesis::check_federation;
 
 /// An operator's own signer, which need not be running.
 #[allow(missing_docs, reason = "the types say it")]

@@ -4,6 +4,7 @@ use std::fmt;
 use std::path::Path;
 
 use anyhow::Result;
+use client::words::{date, names};
 use federation::cut::{Cut, SignedCut};
 use federation::{Digest, Position, State};
 use follower::Federation;
@@ -11,7 +12,6 @@ use serde::Serialize;
 
 use super::number;
 use crate::card::replica_line;
-use crate::words::{date, names};
 
 /// All that an approval covers, and what a check has found beside that.
 #[derive(Serialize)]

@@ -52,7 +52,7 @@ impl Rotation {
 /// Releases each held deposit to the account beside it, or else to the account in its memo.
 pub async fn release(
     state: &State,
-    gateways: &gateway::Client,
+    gateways: &client::Client,
     deposits: Vec<(OutPoint, Option<Key>)>,
 ) -> Result<Action> {
     let is_recorded = |(deposit, _): &&(OutPoint, _)| state.held_deposit(deposit).is_some();

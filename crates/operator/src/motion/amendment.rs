@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use client::words::names;
 use federation::governance::Action;
 use federation::{Amendment, Rules, State, genesis::Replica, volume::ReplicaSignature};
 use futures::future::try_join_all;
@@ -11,7 +12,6 @@ use super::Rotation;
 use crate::card;
 use crate::founding::put_first;
 use crate::log::Log;
-use crate::words::names;
 
 /// Changes to today's replicas.
 pub struct ReplicaChanges {

@@ -6,8 +6,9 @@ use anyhow::{Context, Result, bail};
 use federation::governance::Motion;
 use federation::{Body, Digest, Entry, Key, Statement};
 use serde::{Deserialize, Serialize};
+use service::files;
 
-use crate::files::{self, check_federation};
+use crate::genesis::check_federation;
 
 /// One custodian's vote: a log entry, which anyone may carry to the log.
 #[derive(Serialize, Deserialize)]

@@ -2,13 +2,12 @@
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::OutPoint;
-use federation::{Key, dust::Dust, governance::Objection};
-use gateway::{
+use client::{
     Client,
     api::{DepositQuery, DepositStatus},
+    canvass::{ask_each, unanimous},
 };
-
-use crate::canvass::{ask_each, unanimous};
+use federation::{Key, dust::Dust, governance::Objection};
 
 /// This held deposit as the gateways list it, for `account`, or else for the one in its memo.
 pub(super) async fn look_up(gateways: &Client, outpoint: OutPoint, account: Option<Key>) -> Result<Dust> {

@@ -4,15 +4,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
+use client::words::sat;
 use federation::governance::{Action, Motion};
 use federation::{Amendment, Amount, Card, FeeRate, Rules, State, genesis::Replica};
-use follower::replica::{Clock, Health, check_clock};
+use follower::census::Health;
 use futures::future::join_all;
+use replica::{Clock, check_clock};
 
 use super::Standing;
 use crate::checks::Checks;
 use crate::log::Log;
-use crate::words::sat;
 use crate::{founding, rehearsal};
 
 /// A replica that is caught up may be a second or two behind this command.

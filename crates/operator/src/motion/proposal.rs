@@ -8,16 +8,19 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use client::{
+    api::AccountName,
+    words::{date, sat},
+};
 use federation::governance::{Action, Motion};
 use federation::{Basis, Committee, Digest, State, Statement};
-use gateway::api::AccountName;
 use serde::{Deserialize, Serialize};
+use service::files;
 
 use super::{Approval, Standing};
 use crate::card::{Summary, replica_line};
 use crate::custodian::Custodian;
-use crate::files::{self, check_federation};
-use crate::words::{date, sat};
+use crate::genesis::check_federation;
 
 /// A motion, and the federation that it is for.
 #[derive(Clone, Serialize, Deserialize)]

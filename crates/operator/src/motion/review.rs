@@ -3,16 +3,18 @@
 use std::fmt;
 
 use bitcoin::OutPoint;
+use client::{
+    api::AccountName,
+    words::{date, names, sat, word},
+};
 use federation::books::Tally;
 use federation::governance::{Action, Motion};
 use federation::{Basis, Card, Committee, Digest, Key, State, Timestamp};
-use gateway::api::AccountName;
 use serde::Serialize;
 
 use super::Standing;
 use super::proposal::{Proposal, describe};
 use crate::card::Summary;
-use crate::words::{date, names, sat, word};
 
 /// What a motion would change, and how its vote stands.
 #[derive(Serialize)]

@@ -3,12 +3,12 @@
 use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
+use client::words::names;
 use federation::{Digest, Event, State};
 use serde::Serialize;
 
 use super::{Proposal, Review, Standing, Vote, proposal::check_not_overtaken};
 use crate::log::Log;
-use crate::words::names;
 
 /// How a vote stands after a submission.
 #[derive(Serialize)]

@@ -12,9 +12,9 @@ use std::{
 
 use anyhow::Result;
 use bitcoin::Amount;
+use client::api::{Problem, SignedRequest};
 use federation::Key;
 use futures::future::try_join_all;
-use gateway::api::{Problem, SignedRequest};
 use harness::{Devnet, Options, PATIENCE, Role, eventually, patiently};
 use reqwest::{Client, RequestBuilder, Response};
 

@@ -10,11 +10,11 @@ use bitcoin::{
     hashes::Hash,
     secp256k1::{Keypair, Message, SECP256K1},
 };
+use client::api::SignedRequest;
 use federation::{
     Amount, Basis, Body, CeremonyId, Entry, Event, Height, Key, Planned, Sequence, Statement,
     ceremony::AbortReason, deposits::HoldReason, governance::Action,
 };
-use gateway::api::SignedRequest;
 use harness::{
     Answer, Devnet, History, Options, Promise, Recorder, Rotation, check,
     devnet::Amendment,
@@ -547,6 +547,6 @@ fn silence(history: &mut History, test: fn(&Statement) -> bool) {
     }
 }
 
-fn statement(history: &mut History) -> &mut gateway::api::Statement {
+fn statement(history: &mut History) -> &mut client::api::Statement {
     history.statements.iter_mut().find(|it| !it.items.is_empty()).expect("the gateways gave statements")
 }

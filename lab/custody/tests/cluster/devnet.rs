@@ -210,9 +210,8 @@ async fn a_removed_replica_may_not_leave_with_the_last_copy_of_a_volume() -> Res
     for name in new {
         fs::write(first_volume(name), "1")?;
         let info = cluster.replicas.iter().find(|replica| replica.name == name).unwrap();
-        let has_let_go = async || {
-            Ok(follower::replica::Holdings::of(&cluster, info).await.filter(|it| it.first_kept == 1))
-        };
+        let has_let_go =
+            async || Ok(follower::census::Holdings::of(&cluster, info).await.filter(|it| it.first_kept == 1));
         harness::eventually("a replica to let go of volume 0", has_let_go).await?;
         fs::remove_dir_all(devnet.data_dir(name).join("bulletin/log"))?;
     }
@@ -269,9 +268,9 @@ async fn a_replica_that_was_only_renamed_may_not_go_under_its_old_name() -> Resu
     replace_b4(&devnet).await?;
 
     // Until the new volume has a block, even a replica that was really removed must stay.
-    let gateway = gateway::Client::new([devnet.manifest().gateways[0].clone()]);
+    let gateway = client::Client::new([devnet.manifest().gateways[0].clone()]);
     let is_over =
-        |it: &gateway::api::Replicas| it.leaving.is_empty() && it.items.iter().any(|it| it.name == "anew");
+        |it: &client::api::Replicas| it.leaving.is_empty() && it.items.iter().any(|it| it.name == "anew");
     let replicas =
         harness::eventually("the amendment", async || Ok(gateway.replicas().await.ok().filter(is_over)))
             .await?;

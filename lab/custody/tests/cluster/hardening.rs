@@ -106,3 +106,15 @@ fn a_hostile_file_cannot_write_on_the_terminal_through_an_error() {
     let error = String::from_utf8(output.stderr).unwrap();
     assert!(error.contains("All is well") && !error.trim_end().contains(char::is_control), "{error:?}");
 }
+
+#[test]
+fn a_url_in_place_of_a_file_is_quoted_without_its_password() {
+    let folder = tempfile::tempdir().unwrap();
+    for command in ["audit --genesis", "card show", "keys show", "signer --config", "config check signer"] {
+        let mut custody = Command::new(CUSTODY);
+        custody.args(command.split(' ')).arg("http://alice:hunter @/hunter@127.0.0.1:1");
+        let output = run(custody.current_dir(&folder), 1);
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains("http://***@127.0.0.1:1") && !said.contains("hunter"), "{command}: {said}");
+    }
+}

@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::Result;
 use bitcoin::Amount;
+use client::{Client, api::SignedRequest};
 use futures::future::{join_all, try_join_all};
-use gateway::{Client, api::SignedRequest};
 use harness::{Devnet, Options, PATIENCE, Role, eventually};
 use serde_json::{Value, json};
 

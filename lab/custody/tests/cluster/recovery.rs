@@ -3,8 +3,8 @@
 use std::{fs, os::fd::AsRawFd};
 
 use anyhow::{Context, Result};
+use client::api::SignedRequest;
 use federation::{Amount, Event, Position, State};
-use gateway::api::SignedRequest;
 use harness::{Answer, Devnet, Options, Recorder, Rotation, devnet::Metrics, eventually, load::Profile};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 

@@ -37,7 +37,7 @@ impl Admission for Hook {
             self.seen_ms.fetch_min(service::now_ms(), Ordering::Relaxed);
         }
         let state = Arc::clone(&self.state.borrow());
-        follower::replica::admit(&state, entry)
+        replica::admit(&state, entry)
     }
 
     fn urgent(&self) -> bool {

@@ -11,12 +11,12 @@ use bitcoin::{
     address::NetworkUnchecked,
     secp256k1::{SECP256K1, Scalar},
 };
+use client::api::{AccountName, AddressQuery, DepositQuery, EncodedProof, Recipient, SignedRequest};
 use federation::{
     AddressNumber, Amount, Key, Sequence, State,
     proof::Proof,
     sheets::{Contents, Fate, Header, Mark, Outline, Page},
 };
-use gateway::api::{AccountName, AddressQuery, DepositQuery, EncodedProof, Recipient, SignedRequest};
 use harness::{Options, Rotation};
 use miniscript::{Descriptor, descriptor::checksum::desc_checksum};
 use serde_json::{Value, json};
@@ -173,9 +173,9 @@ async fn no_gateway_changes_a_numbered_address_even_once_all_who_saw_it_opened_h
     });
     let both = format!("{forger},{}", shows_none.await?);
     let (fooled, warned) = (Machine::new(&bank)?, Machine::new(&bank)?);
-    let trust = operator::trust::Trust::load(&fooled.0.folder.path().join("genesis.toml"))?;
-    let alone = gateway::Client::new([forger]);
-    operator::ownership::check(&alone, Some(&trust), owner.0, AddressNumber(2), harness::PATIENCE).await?;
+    let trust = client::trust::Trust::load(&fooled.0.folder.path().join("genesis.toml"))?;
+    let alone = client::Client::new([forger]);
+    client::ownership::check(&alone, Some(&trust), owner.0, AddressNumber(2), harness::PATIENCE).await?;
     warned.fails(&deposit(2), &both, "not known to be this account's").await;
 
     // This is how a gateway answers that has started from a later bookmark.

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use bitcoin::{Address, Network, WitnessProgram, WitnessVersion};
+use client::api::{SignedRequest, WithdrawalStatus};
 use federation::{Amount, Digest};
 use futures::future::join_all;
-use gateway::api::{SignedRequest, WithdrawalStatus};
 use harness::Options;
 use service::now_ms;
 

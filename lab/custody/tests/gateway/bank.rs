@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bitcoin::{Address, Network, WPubkeyHash, hashes::Hash};
-use federation::{Amount, RequestId, Timestamp};
-use gateway::{
+use client::{
     Client,
     api::{Accepted, Problem, Recipient, SignedRequest},
 };
+use federation::{Amount, RequestId, Timestamp};
 use harness::{Devnet, Options, PATIENCE, Recorder};
 
 /// A gateway's last word on a request.
@@ -79,7 +79,7 @@ impl Bank {
     }
 }
 
-fn problem(error: gateway::client::Error) -> Problem {
+fn problem(error: client::Error) -> Problem {
     error.problem().cloned().unwrap_or_else(|| panic!("{error}"))
 }
 

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use bitcoin::TxOut;
+use client::api::SignedRequest;
 use federation::{Amount, Position, State, governance::Action, withdrawals::MAX_CLOCK_LEAD_MS};
-use gateway::api::SignedRequest;
 use harness::Options;
 use serde_json::Value;
 use service::now_ms;

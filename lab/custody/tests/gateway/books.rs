@@ -4,8 +4,8 @@
 
 use anyhow::Result;
 use bitcoin::TxOut;
+use client::api::{AccountName, LineKind, SearchQuery, StatementQuery, WithdrawalStatus};
 use federation::{Amount, governance::Action};
-use gateway::api::{AccountName, LineKind, SearchQuery, StatementQuery, WithdrawalStatus};
 use harness::Options;
 use serde_json::json;
 

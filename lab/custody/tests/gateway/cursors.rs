@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use bitcoin::{OutPoint, TxOut};
+use client::api::AccountName;
 use federation::{Amount, State, governance::Action};
-use gateway::api::AccountName;
 use harness::Options;
 use serde_json::Value;
 

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use bitcoin::{Amount, TxOut};
+use client::api::{AccountName, DepositQuery, DepositStatus};
 use federation::dust::MAX_RECORDED;
-use gateway::api::{AccountName, DepositQuery, DepositStatus};
 use harness::Options;
 use operator::motion::Proposal;
 

@@ -320,8 +320,8 @@ async fn a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote() {
     let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
     let recovers = changing_gateway("quote", vec![lags.clone(), lags.clone(), lags, json!({})]).await;
     let foreign = gateway("status", json!({"federation_id": "22".repeat(32)})).await;
-    let order = operator::depositor::Order {
-        to: Box::new(gateway::api::AccountName(depositor.account)),
+    let order = client::depositor::Order {
+        to: Box::new(client::api::AccountName(depositor.account)),
         amount: federation::Amount::from_sat(10_000),
         max_fee: None,
         federation: Some(federation::Digest([0x11; 32])),
@@ -329,7 +329,7 @@ async fn a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote() {
     };
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
-    order.request(&gateway::Client::new([recovers, foreign]), &key, &file, |_| {}).await.unwrap();
+    order.request(&client::Client::new([recovers, foreign]), &key, &file, |_| {}).await.unwrap();
 }
 
 #[tokio::test]
@@ -394,8 +394,8 @@ async fn a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up() 
     let (depositor, lags) = (Depositor::new(), problem(503, "catching_up", ""));
     let liar = gateway("quote", json!({"fee": 100_000_000, "max_fee": 100_000_000})).await;
     let recovers = changing_gateway("quote", [vec![lags; 8], vec![json!({})]].concat()).await;
-    let order = operator::depositor::Order {
-        to: Box::new(gateway::api::AccountName(depositor.account)),
+    let order = client::depositor::Order {
+        to: Box::new(client::api::AccountName(depositor.account)),
         amount: federation::Amount::from_sat(10_000),
         max_fee: None,
         federation: Some(federation::Digest([0x11; 32])),
@@ -403,7 +403,7 @@ async fn a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up() 
     };
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
-    order.request(&gateway::Client::new([liar.clone(), recovers]), &key, &file, |_| {}).await.unwrap();
+    order.request(&client::Client::new([liar.clone(), recovers]), &key, &file, |_| {}).await.unwrap();
 
     // If the honest one never answers, the liar's figure is not passed off as the price.
     let busy = gateway("quote", problem(503, "busy", "")).await;
@@ -419,8 +419,8 @@ async fn no_quote_at_all_ends_a_short_wait_for_a_gateway_that_is_catching_up() {
     let liar = gateway("quote", json!({"fee": 0, "max_fee": 0})).await;
     let dear = json!({"fee": 3_000_000, "max_fee": 3_500_000});
     let recovers = changing_gateway("quote", vec![lags.clone(), lags.clone(), lags, dear]).await;
-    let order = operator::depositor::Order {
-        to: Box::new(gateway::api::AccountName(depositor.account)),
+    let order = client::depositor::Order {
+        to: Box::new(client::api::AccountName(depositor.account)),
         amount: federation::Amount::from_int_btc(10),
         max_fee: None,
         federation: Some(federation::Digest([0x11; 32])),
@@ -428,7 +428,7 @@ async fn no_quote_at_all_ends_a_short_wait_for_a_gateway_that_is_catching_up() {
     };
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
-    let request = order.request(&gateway::Client::new([liar, recovers]), &key, &file, |_| {}).await.unwrap();
+    let request = order.request(&client::Client::new([liar, recovers]), &key, &file, |_| {}).await.unwrap();
     assert_eq!(request.max_fee, Some(federation::Amount::from_sat(3_500_000)));
 }
 

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bitcoin::OutPoint;
-use federation::{Amount, Event};
-use gateway::api::{
+use client::api::{
     Withdrawal,
     WithdrawalStatus::{Broadcast, Settled},
 };
+use federation::{Amount, Event};
 use harness::Options;
 use serde_json::json;
 
@@ -108,7 +108,7 @@ async fn a_withdrawal_in_parts_is_as_far_as_its_slowest_and_reads_the_same_after
         .output();
     let found = String::from_utf8(finder.await?.stdout)?;
     assert!(paid.parts.iter().all(|part| found.contains(&format!("{}:0 pays part", part.txid))), "{found}");
-    let audit = follower::audit::live(bank.devnet.federation(), None).await?;
+    let audit = audit::live(bank.devnet.federation(), None).await?;
     assert_eq!(audit.failure, None);
     bank.close(1).await
 }

@@ -6,8 +6,8 @@ use std::{
 };
 
 use anyhow::Result;
+use client::api::SignedRequest;
 use futures::future::try_join_all;
-use gateway::api::SignedRequest;
 use harness::{Devnet, Options, PATIENCE, patiently};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},

@@ -1,8 +1,8 @@
 //! Quotes, bounds and fees, as a client meets them.
 
 use anyhow::Result;
+use client::api::{DepositQuery, SignedRequest};
 use federation::{Amount, Key};
-use gateway::api::{DepositQuery, SignedRequest};
 use harness::Options;
 use threshold::Secret;
 

@@ -14,15 +14,15 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
+use client::{
+    Client,
+    api::{AccountName, EncodedProof, SignedRequest, Status},
+};
 use federation::{
     CeremonyId, Digest, Key, Params, Statement, Timestamp,
     proof::Proof,
     settlement::Report,
     sheets::{Contents, Header, Mark, Outline, Page},
-};
-use gateway::{
-    Client,
-    api::{AccountName, EncodedProof, SignedRequest, Status},
 };
 use harness::{Options, PATIENCE, Rotation, devnet::Amendment};
 use keys::{AccountKey, KeyFile, Passphrase, SignerKeys, WorkFactor};

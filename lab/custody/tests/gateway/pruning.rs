@@ -61,7 +61,7 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
     let held = state.held_deposits().next().expect("there is one").deposit.outpoint;
     let (paid, unsent) = (bank.request(0, 10_000), bank.request(0, 10_000));
     let accepted = bank.ask(1, &paid).await?;
-    let opening = bank.sign(0, id_at(service::now_ms()), &gateway::api::AccountName(account), 0);
+    let opening = bank.sign(0, id_at(service::now_ms()), &client::api::AccountName(account), 0);
     let opened = bank.ask(1, &opening).await?;
     let old = recorder.catch_up().await?.volume().number;
     let load = recorder.load(Profile { rate: 40.0, ..Profile::default() }).await?;
@@ -95,7 +95,7 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
     let is_gone = async || (0..=old + 2).all(|volume| copies(&bank, volume) == 0).then_some(());
     eventually("the old volumes to go", is_gone).await?;
 
-    let path = |what, request: &gateway::api::SignedRequest| format!("{what}/{account}/{}", request.id);
+    let path = |what, request: &client::api::SignedRequest| format!("{what}/{account}/{}", request.id);
     let is_archived =
         async |path: &str| (get(&bank, "g2", path).await.ok()?["code"] == "archived").then_some(());
     eventually("the withdrawal to go", async || is_archived(&path("withdrawals", &paid)).await).await?;

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use bitcoin::{OutPoint, Transaction, TxOut, consensus::encode::deserialize_hex};
+use client::{Client, api::*};
 use federation::{Amount, Position, deposits::HoldReason, governance::Action};
 use futures::future::join_all;
-use gateway::{Client, api::*};
 use harness::{Options, Rotation};
 use reqwest::Method;
 use serde_json::{Value, json};

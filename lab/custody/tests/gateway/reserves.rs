@@ -401,7 +401,7 @@ async fn settle_a_deposit(bank: &Bank, lie: impl Fn(&mut Summary, &mut Vec<Chunk
         all_chunks.extend(chunks);
     }
     // A later position than in any report that the signers have sent.
-    let past = follower::audit::live(devnet.federation(), None).await?.position;
+    let past = audit::live(devnet.federation(), None).await?.position;
     let state = bank.recorder.wait_for("a newer block", |state| state.position() > past).await?;
     let last = &liars.iter().find_map(|liar| state.heard(&liar.public().into())).unwrap().report;
     let report = Report {
@@ -426,7 +426,7 @@ async fn assert_is_found_out(lie: impl Fn(&mut Summary, &mut Vec<Chunk>)) -> Res
     let bank = Bank::open(Options::quick()).await?;
     let (devnet, height) = (&bank.devnet, settle_a_deposit(&bank, lie).await?);
     let progress = devnet.dir().join("progress");
-    assert!(follower::audit::live(devnet.federation(), Some(&progress)).await?.ok);
+    assert!(audit::live(devnet.federation(), Some(&progress)).await?.ok);
     for more in [&[][..], &["--progress", "progress"], &["--progress", "progress"]] {
         let report = audit_at(devnet, &devnet.manifest().ledger, more).await?;
         assert_eq!(report["ok"], false, "books that wrong a depositor have passed");

@@ -3,9 +3,9 @@
 use std::fs;
 
 use anyhow::{Context, Result};
+use client::api::WithdrawalQuery;
 use fjall::{Database, KeyspaceCreateOptions};
 use futures::future::try_join_all;
-use gateway::api::WithdrawalQuery;
 use harness::Options;
 
 use crate::bank::*;

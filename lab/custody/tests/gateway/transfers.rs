@@ -1,8 +1,8 @@
 //! Transfers, as a client meets them.
 
 use anyhow::Result;
+use client::api::{AccountName, SignedRequest, TransferQuery, WithdrawalQuery, WithdrawalStatus};
 use federation::{Amount, Key};
-use gateway::api::{AccountName, SignedRequest, TransferQuery, WithdrawalQuery, WithdrawalStatus};
 use harness::Options;
 use threshold::Secret;
 

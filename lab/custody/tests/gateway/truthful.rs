@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use bitcoin::{Address, Network, WitnessProgram, WitnessVersion};
+use client::api::{AccountName, Recipient};
 use federation::{Amount, Key};
-use gateway::api::{AccountName, Recipient};
 use harness::Options;
 use service::now_ms;
 

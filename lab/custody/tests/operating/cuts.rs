@@ -4,7 +4,7 @@ use std::fs;
 
 use federation::{Digest, Position, RULES, Term, cut::Stop};
 use keys::{KeyFile, SignerKeys};
-use operator::files::{self, Readers};
+use service::files::{self, Readers};
 
 use crate::documents::step;
 use crate::founders::{Founders, Operator};
@@ -210,7 +210,7 @@ fn stop_on_another_branch(Operator { name, hot, .. }: &Operator, to: &Machine) {
     files::create(&hot.file("passphrase"), format!("what {name} has sealed").as_bytes(), Readers::Owner)
         .unwrap();
     let keys = SignerKeys::unlock(hot.file("signer.key"), Some(&hot.file("passphrase"))).unwrap();
-    let federation = files::read_genesis(&hot.file("genesis.toml")).unwrap().id;
+    let federation = operator::genesis::read(&hot.file("genesis.toml")).unwrap().id;
     let stop = Stop::sign(&federation, Term(0), Position(5), Digest([1; 32]), &keys.identity);
     let text = format!("federation = \"{federation}\"\n[stop]\n{}", toml::to_string(&stop).unwrap());
     fs::write(to.file(&format!("{name}.stop")), text).unwrap();

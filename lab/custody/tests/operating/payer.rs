@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bitcoin::{Address, Amount, ScriptBuf, Txid};
+use client::api::{AccountName, SignedRequest};
 use federation::{Digest, Key, Rules};
-use gateway::api::{AccountName, SignedRequest};
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::Value;
 use threshold::Secret;

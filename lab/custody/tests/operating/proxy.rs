@@ -3,7 +3,7 @@
 use std::fs;
 use std::net::SocketAddr;
 
-use gateway::client::Authorities;
+use client::Authorities;
 
 use crate::documents::step;
 use crate::founders::Founders;
@@ -90,8 +90,7 @@ async fn a_withdrawal_is_paid_once_through_tls_and_a_wrong_certificate_or_passwo
     assert_exit(depositor, &format!("grep -r {SECRET} . ../alice-hot/gateway.log ../proxy/nginx.log"), 1, "")
         .await;
 
-    let client =
-        gateway::Client::trusting(Some(Authorities::read(proxy.file("custody.crt")).unwrap()), [url]);
+    let client = client::Client::trusting(Some(Authorities::read(proxy.file("custody.crt")).unwrap()), [url]);
     assert!(client.events(federation::Position(0)).await.unwrap().next().await.unwrap().is_some());
     founders.operators[0].hot.kill("gateway").await;
     assert_exit(&founders.depositor, "custody status", 1, "502 Bad Gateway").await;

@@ -4,8 +4,8 @@
 use std::fs;
 
 use bitcoin::{Amount, Network, OutPoint, TxOut};
+use client::api::{EncodedProof, LineKind, SignedRequest, Statement};
 use federation::{Genesis, Key, RULES, proof::Proof, settlement::Memo, sheets::Fate};
-use gateway::api::{EncodedProof, LineKind, SignedRequest, Statement};
 use serde_json::{Value, json};
 
 use crate::archives::wipe;

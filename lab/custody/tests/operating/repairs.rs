@@ -4,8 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use bitcoin::{Address, Amount};
-use gateway::Client;
-use gateway::api::{SignedRequest, Withdrawal, WithdrawalQuery, WithdrawalStatus};
+use client::Client;
+use client::api::{SignedRequest, Withdrawal, WithdrawalQuery, WithdrawalStatus};
 use keys::{AccountKey, KeyFile, Passphrase};
 
 use crate::documents::step;

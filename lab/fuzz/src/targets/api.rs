@@ -1,10 +1,10 @@
 //! What a gateway parses: a withdrawal's body and address, path segments, queries and cursors.
 
 use bitcoin::{Address, Network, address::NetworkUnchecked};
-use federation::{Entry, Key, Request, RequestId};
-use gateway::api::{
+use client::api::{
     AddressQuery, Date, DepositQuery, SearchQuery, SignedRequest, StatementQuery, WithdrawalQuery,
 };
+use federation::{Entry, Key, Request, RequestId};
 
 use crate::{
     fixtures::{STAGES, tagged},

@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
     let [stage, author, bytes @ ..] = input else { return };
     let world = &STAGES[usize::from(*stage) % STAGES.len()];
     let bytes = resigned(world, *author, bytes).unwrap_or_else(|| bytes.to_vec());
-    let admitted = follower::replica::admit(&world.state, &bytes).is_ok();
+    let admitted = replica::admit(&world.state, &bytes).is_ok();
     let Ok(entry) = Entry::open(&bytes, world.state.id()) else {
         return assert!(!admitted, "junk was admitted");
     };

@@ -54,7 +54,7 @@ pub fn run(input: &[u8]) {
     let [tag @ 0..=6, bytes @ ..] = input else { return };
     let (file, state) = (file(bytes), &STAGES[0].state);
     match tag {
-        0 => drop(operator::files::read_genesis(file.path()).map(|genesis| found(&genesis))),
+        0 => drop(operator::genesis::read(file.path()).map(|genesis| found(&genesis))),
         1 => balances(&fs::read(file).unwrap()),
         2 => drop(operator::card::read(file.path())),
         3 => {
@@ -68,7 +68,7 @@ pub fn run(input: &[u8]) {
             drop(operator::custodian::read_key(&text));
             assert!(operator::custodian::read_signature(&text, &custodian, state.id()).is_err());
         }
-        _ => drop(operator::depositor::read_request(file.path())),
+        _ => drop(client::depositor::read_request(file.path())),
     }
 }
 

@@ -4,9 +4,9 @@ use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use bitcoin::Address;
+use client::api::{AccountName, Recipient, SignedRequest};
 use federation::{Amount, Event, Key, State, Statement, withdrawals::Deferral};
 use futures::future::{join_all, try_join_all};
-use gateway::api::{AccountName, Recipient, SignedRequest};
 use keys::{KeyFile, SignerKeys};
 use rand::{Rng, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;

@@ -4,8 +4,8 @@
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Amount, TxOut};
+use client::api::{Deposit, DepositStatus, SwitchOff};
 use federation::{Committee, Epoch, Key, deposits::HoldReason, governance::Action, settlement::Memo};
-use gateway::api::{Deposit, DepositStatus, SwitchOff};
 use rand::{SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use threshold::Secret;

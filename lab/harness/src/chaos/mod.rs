@@ -269,8 +269,7 @@ impl World {
             let breaches = hostile::judge(&history, &lock(&self.upsets_us));
             report.failures.extend(breaches.iter().map(ToString::to_string));
         }
-        let audit =
-            follower::audit::live(&devnet.federation().with_cut_files()?, None).await.context("the audit")?;
+        let audit = audit::live(&devnet.federation().with_cut_files()?, None).await.context("the audit")?;
         report.failures.extend(audit.failure.map(|failure| format!("the audit: {failure}")));
         Ok(())
     }

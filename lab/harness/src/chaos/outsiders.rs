@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use bitcoin::Transaction;
+use client::api::SignedRequest;
 use federation::{Amount, Epoch, FeeRate, State};
-use gateway::api::SignedRequest;
 use ledger::model::Rate;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;

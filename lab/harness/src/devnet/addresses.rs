@@ -3,9 +3,9 @@
 use std::fs;
 
 use anyhow::{Context, Result};
+use client::api::{AccountName, SignedRequest};
 use federation::{Amount, State};
 use futures::{StreamExt, TryStreamExt, stream};
-use gateway::api::{AccountName, SignedRequest};
 
 use super::{Devnet, layout::ADDRESSES};
 use crate::{BUSY_ACCOUNTS, PATIENCE};
@@ -28,7 +28,7 @@ impl Devnet {
 
     /// The busy accounts pay for all, and own every other one, so that they still hold about half of all balances.
     pub(super) async fn open_addresses(&self, state: &State) -> Result<()> {
-        let (depositors, client) = (self.depositors()?, gateway::Client::new(&self.manifest().gateways));
+        let (depositors, client) = (self.depositors()?, client::Client::new(&self.manifest().gateways));
         let sign = |index: u32| {
             let (index, count) = (u64::from(index), depositors.count);
             let payer = index / 2 % BUSY_ACCOUNTS.min(count);

@@ -13,12 +13,8 @@ pub(super) fn genesis_file() -> PathBuf {
     Path::new("..").join(GENESIS)
 }
 
-pub(super) fn replica_config(
-    node: &Node,
-    follower: &follower::Config,
-    regions: bool,
-) -> follower::replica::Config {
-    use follower::replica::{Config, Preset};
+pub(super) fn replica_config(node: &Node, follower: &follower::Config, regions: bool) -> replica::Config {
+    use replica::{Config, Preset};
     let [peers, clients, metrics] = [0, 1, 2].map(|port| listen(node, port));
     Config {
         passphrase_file: Some(PASSPHRASE.into()),

@@ -161,7 +161,7 @@ impl Devnet {
 
 /// So that a client's first read shows the funded federation. A dead gateway is not waited for.
 async fn await_position(gateway: &Node, position: Position) {
-    let (start, api) = (Instant::now(), gateway::Client::new([gateway.url()]));
+    let (start, api) = (Instant::now(), client::Client::new([gateway.url()]));
     while start.elapsed() < GATEWAY_PATIENCE
         && gateway.probe("healthz").await.is_ok()
         && !api.status().await.is_ok_and(|status| status.position >= position)

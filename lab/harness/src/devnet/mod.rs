@@ -190,8 +190,8 @@ impl Devnet {
     }
 
     /// A client of the gateway at this index: 0 is `g1`.
-    pub fn gateway(&self, index: usize) -> gateway::Client {
-        gateway::Client::new([&self.manifest.gateways[index]])
+    pub fn gateway(&self, index: usize) -> client::Client {
+        client::Client::new([&self.manifest.gateways[index]])
     }
 
     /// The scripts of the sponsors' wallets, from `p1` on.

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use client::api::AccountName;
 use federation::{Amount, Digest, Key};
-use gateway::api::AccountName;
 use operator::table;
 use rand_distr::{Distribution, LogNormal};
 

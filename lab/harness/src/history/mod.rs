@@ -35,7 +35,7 @@ pub struct History {
     /// Deposits as gateways listed them.
     pub listings: Vec<Listing>,
     /// Some accounts' whole statements, from each gateway.
-    pub statements: Vec<gateway::api::Statement>,
+    pub statements: Vec<client::api::Statement>,
     /// The ledger's whole record, in order, rejected transactions too.
     pub submissions: Vec<Submitted>,
     /// The best chain, by height from 0. It may end at any settled block.

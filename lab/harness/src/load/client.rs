@@ -1,4 +1,4 @@
-//! The load's clients: [`gateway::Client`], as users get it, with a record of every answer.
+//! The load's clients: [`client::Client`], as users get it, with a record of every answer.
 
 use std::{
     sync::{
@@ -8,9 +8,9 @@ use std::{
     time::Duration,
 };
 
-use gateway::{
+use client::{
+    Error,
     api::{Accepted, SignedRequest},
-    client::Error,
 };
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -60,7 +60,7 @@ pub enum On503 {
 
 pub(crate) struct Clients {
     urls: Vec<String>,
-    client: gateway::Client,
+    client: client::Client,
     /// By gateway.
     slots: Arc<[Slots]>,
     requests: AtomicUsize,
@@ -75,7 +75,7 @@ struct Slots {
 
 /// One request, and what has happened to it.
 struct Record {
-    client: gateway::Client,
+    client: client::Client,
     slots: Arc<[Slots]>,
     request: SignedRequest,
     sent_us: OnceLock<u64>,
@@ -93,14 +93,14 @@ impl Clients {
         };
         Self {
             urls: urls.to_vec(),
-            client: gateway::Client::new(urls),
+            client: client::Client::new(urls),
             slots: urls.iter().map(slots).collect(),
             requests: AtomicUsize::new(0),
         }
     }
 
     /// A client of each gateway alone.
-    pub(crate) fn gateways(&self) -> impl Iterator<Item = gateway::Client> {
+    pub(crate) fn gateways(&self) -> impl Iterator<Item = client::Client> {
         self.client.each()
     }
 

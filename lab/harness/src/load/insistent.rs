@@ -1,10 +1,10 @@
 //! A client that hardly backs off. The promises must hold for such clients too, and fault tests
-//! keep to this one, so that their load does not grow gentler when [`gateway::Client`] does.
+//! keep to this one, so that their load does not grow gentler when [`client::Client`] does.
 
 use std::time::Duration;
 
+use client::{Error, api::Problem};
 use futures::{StreamExt, stream::FuturesUnordered};
-use gateway::{api::Problem, client::Error};
 use tokio::time::{Instant, sleep_until};
 
 use crate::PATIENCE;

@@ -8,8 +8,8 @@ use std::{
 };
 
 use bitcoin::{Address, Network, PubkeyHash, ScriptBuf, ScriptHash, WPubkeyHash, WScriptHash, hashes::Hash};
+use client::api::{AccountName, Recipient, SignedRequest};
 use federation::{Amount, Digest, Key, Request, RequestId, State, Timestamp};
-use gateway::api::{AccountName, Recipient, SignedRequest};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, StandardNormal};

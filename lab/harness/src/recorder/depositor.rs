@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bitcoin::{OutPoint, TxOut};
+use client::api::{AccountName, SignedRequest};
 use federation::{Amount, Key, Request, Sequence, State, settlement::Memo};
-use gateway::api::{AccountName, SignedRequest};
 use ledger::sim::Sim;
 use threshold::Secret;
 use tokio::sync::watch;

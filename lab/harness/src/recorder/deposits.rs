@@ -6,12 +6,12 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use federation::Event;
-use futures::{StreamExt, stream};
-use gateway::{
+use client::{
     Client,
     api::{Deposit, DepositQuery, Page},
 };
+use federation::Event;
+use futures::{StreamExt, stream};
 
 use crate::history::LogBlock;
 

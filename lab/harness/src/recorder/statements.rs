@@ -6,9 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use client::{Client, api::Statement};
 use federation::{Event, Key};
 use futures::{StreamExt, stream};
-use gateway::{Client, api::Statement};
 
 use crate::history::LogBlock;
 
@@ -39,7 +39,7 @@ pub(super) async fn read(gateway: &Client, accounts: &BTreeSet<Key>) -> Result<V
     let (mut answers, mut statements) = (stream::iter(reads).buffered(READS_AT_ONCE), Vec::new());
     while let Some(answer) = answers.next().await {
         match answer {
-            Err(gateway::client::Error::Transport(_)) => break,
+            Err(client::Error::Transport(_)) => break,
             Err(error) if error.is_catching_up() || error.is_archived() => {}
             answer => statements.push(answer.context("reading a statement")?),
         }

@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
+use audit::{Auditor, Failure};
 use federation::{
     Digest, Event, Height, State,
     ceremony::Exclusion,
     withdrawals::{Deferral, Refusal},
 };
-use follower::audit::{Auditor, Failure};
 use harness::{
     History, Promise,
     history::{LogBlock, MAX_WAIT_MS, Reading, Sighting, Submitted},

@@ -44,7 +44,7 @@ impl World {
 
     pub fn append(&mut self, branch: usize, entry: Vec<u8>) {
         let Some(branch) = self.log.branches.get_mut(branch) else { return };
-        let class = match follower::replica::admit(&branch.head().state, &entry) {
+        let class = match replica::admit(&branch.head().state, &entry) {
             Ok(admitted) => admitted.class,
             // A corrupt leader admits anything.
             Err(_) if self.now < self.faults.disorder_until => Class::Control,

@@ -11,12 +11,12 @@ use std::{
 };
 
 use anyhow::Result;
-use federation::{Amount, Position, Sequence};
-use futures::{StreamExt, TryStreamExt, stream};
-use gateway::{
+use client::{
     Client,
     api::{SignedRequest, WithdrawalStatus},
 };
+use federation::{Amount, Position, Sequence};
+use futures::{StreamExt, TryStreamExt, stream};
 use harness::{Devnet, PATIENCE, eventually};
 use ledger::sim::nobody;
 use tokio::{task::JoinSet, time::sleep};

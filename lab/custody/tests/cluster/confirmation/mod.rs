@@ -7,9 +7,9 @@ mod replicas;
 use std::time::Duration;
 
 use anyhow::Result;
+use client::api::SignedRequest;
 use clients::Clients;
 use federation::{Amount, Epoch};
-use gateway::api::SignedRequest;
 use harness::{Devnet, Options, PATIENCE, Role, Rotation, devnet::Metrics, eventually};
 use ledger::sim::nobody;
 use replicas::{Backup, PeerLinks};

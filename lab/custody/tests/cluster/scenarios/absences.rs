@@ -3,12 +3,12 @@
 use std::fs;
 
 use anyhow::{Context, Result};
+use client::api::{Member, SwitchOff, Transaction, WithdrawalStatus};
 use federation::{
     Epoch,
     ceremony::{AbortReason, Exclusion},
     settlement::Memo,
 };
-use gateway::api::{Member, SwitchOff, Transaction, WithdrawalStatus};
 use harness::{Devnet, Options};
 use tokio::{io::copy_bidirectional, net::TcpStream, task::JoinSet};
 
@@ -94,7 +94,7 @@ async fn thorchain_q00t_members_are_told_to_stay_until_their_key_is_empty() -> R
     scenario.await_alarm("key_frozen").await?;
     let names_both = |awaited: &[String]| ["s1", "s2"].iter().all(|name| awaited.iter().any(|it| it == name));
     let frozen =
-        |status: &gateway::api::Status| status.rotation.as_ref().is_some_and(|it| names_both(&it.awaited));
+        |status: &client::api::Status| status.rotation.as_ref().is_some_and(|it| names_both(&it.awaited));
     scenario.await_status("the absent to be named", frozen).await?;
 
     scenario.devnet.start("s2").await?;
@@ -173,7 +173,7 @@ async fn custodians_let_later_payouts_pass_those_of_a_dead_committee() -> Result
         scenario.command(&format!("devnet vote . pass --txid {}", payout.txid));
     }
     scenario.pays().await?;
-    let query = gateway::api::WithdrawalQuery { limit: Some(1_000), ..Default::default() };
+    let query = client::api::WithdrawalQuery { limit: Some(1_000), ..Default::default() };
     let mut passed = scenario.api.withdrawals(&query).await?.items;
     passed.retain(|it| it.txid == stuck.last().map(|payout| payout.txid));
     assert_eq!(passed[0].status, WithdrawalStatus::Accepted, "a passed payout is neither paid nor refunded");

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use bitcoin::{Amount, OutPoint, TxOut};
+use client::api::{DepositStatus, SwitchOff, WithdrawalStatus};
 use federation::{Epoch, deposits::HoldReason, settlement::Memo};
-use gateway::api::{DepositStatus, SwitchOff, WithdrawalStatus};
 use harness::{Answer, Options};
 use ledger::Wallet;
 use ledger::sim::nobody;

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use bitcoin::{Block, OutPoint, Transaction, Txid, transaction::Version};
+use client::api::WithdrawalStatus::{Broadcast, Settled};
 use federation::{Height, settlement::Memo};
-use gateway::api::WithdrawalStatus::{Broadcast, Settled};
 use harness::{Devnet, Options};
 use ledger::Wallet;
 use ledger::sim::nobody;

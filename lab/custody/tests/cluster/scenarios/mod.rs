@@ -14,9 +14,9 @@ mod volumes;
 use ::ledger::sim::{self, Sim};
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{Address, Amount, OutPoint, Transaction, TxOut};
+use client::api::EpochView;
+use client::api::{Ceremony, CeremonyPhase, Deposit, SignedRequest, Status, Withdrawal, WithdrawalStatus};
 use federation::{Epoch, Height, Key, epochs::EpochState, settlement::Memo};
-use follower::EpochView;
-use gateway::api::{Ceremony, CeremonyPhase, Deposit, SignedRequest, Status, Withdrawal, WithdrawalStatus};
 use harness::{
     Answer, Devnet, History, Options, Recorder, eventually,
     load::{Load, Profile},
@@ -45,7 +45,7 @@ fn new_account() -> Key {
 struct Scenario {
     load: Option<Load>,
     recorder: Recorder,
-    api: gateway::Client,
+    api: client::Client,
     devnet: Devnet,
     /// An account that the load leaves alone.
     customer: Secret,

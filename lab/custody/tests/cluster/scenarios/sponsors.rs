@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bitcoin::{
     Amount, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, absolute::LockTime, transaction::Version,
 };
-use gateway::api::{
+use client::api::{
     Withdrawal,
     WithdrawalStatus::{Broadcast, Settled},
 };

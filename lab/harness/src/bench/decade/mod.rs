@@ -188,7 +188,7 @@ async fn count_founders(devnet: &Devnet, state: &State) -> Result<usize> {
 /// As an outsider would, from the genesis file and the archive alone.
 fn audit(years: &Years, state: &State) -> Result<()> {
     let federation = Federation::load(years.devnet.federation().path())?;
-    let report = follower::audit::exports(&federation, &years.archive, None)?;
+    let report = audit::exports(&federation, &years.archive, None)?;
     report.failure.map_or(Ok(()), Err)?;
     ensure!(report.position == state.volume().base, "the archive ends at {}", report.position);
     Ok(())

@@ -87,7 +87,7 @@ impl Years<'_> {
             let config = service::config::load(&file)?;
             // The volume that has just ended stays until a later snapshot.
             let prune = async || {
-                let first_kept = follower::replica::prune(&config, &file).await?.first_kept;
+                let first_kept = replica::prune(&config, &file).await?.first_kept;
                 Ok((first_kept + 1 >= state.volume().number).then_some(()))
             };
             eventually("a replica to prune its log", prune).await?;

@@ -7,12 +7,12 @@ use std::{collections::HashSet, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::value_parser;
+use client::api::{DepositStatus, ProofQuery};
 use federation::{
     State,
     proof::{Incumbent, Proof, Root},
 };
 use futures::future::try_join_all;
-use gateway::api::{DepositStatus, ProofQuery};
 use serde::Serialize;
 use tokio::{
     task::block_in_place,

@@ -32,7 +32,7 @@ pub(super) struct Reader {
 
 impl Reader {
     pub(super) fn start(gateways: &[String], depositors: Depositors) -> Self {
-        let (client, stop) = (gateway::Client::new(gateways), CancellationToken::new());
+        let (client, stop) = (client::Client::new(gateways), CancellationToken::new());
         let accounts: Vec<Key> = (0..BUSY_ACCOUNTS).map(|index| depositors.account(index)).collect();
         let stopped = stop.clone();
         let keep_reading = async move {
@@ -52,7 +52,7 @@ impl Reader {
     }
 }
 
-async fn read(client: gateway::Client, account: Key, due: Instant) -> Read {
+async fn read(client: client::Client, account: Key, due: Instant) -> Read {
     let scheduled_us = service::now_us() - due.elapsed().as_micros() as u64;
     let ask = async move || Ok(client.account(&account).await.ok());
     let answer = eventually("a balance", ask).await.ok();

@@ -1,8 +1,8 @@
 //! A depositor with one account. Most of its requests cost it nothing, because they are not accepted. It pays for the rest.
 
 use anyhow::Result;
+use client::api::SignedRequest;
 use federation::{Amount, Key, Request, State, Timestamp};
-use gateway::api::SignedRequest;
 use threshold::Secret;
 
 use super::{http::Crowd, party::Party};

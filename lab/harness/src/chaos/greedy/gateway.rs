@@ -13,8 +13,8 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
+use client::api::SignedRequest;
 use federation::{RequestId, Sequence};
-use gateway::api::SignedRequest;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 

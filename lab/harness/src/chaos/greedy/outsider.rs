@@ -9,8 +9,8 @@ use std::{
 };
 
 use bulletin::Reader;
+use client::api::SignedRequest;
 use federation::{Amount, Digest, Entry, Key, Request, RequestId, State, Timestamp};
-use gateway::api::SignedRequest;
 use rand::Rng;
 use threshold::Secret;
 use tokio::{

@@ -75,7 +75,7 @@ pub(super) async fn usurp(
     world.machines.hands().await.kill(&[name.into()])?;
     let (devnet, port) = (&world.machines.devnet, service::free_ports(1)?);
     let (folder, private) = (devnet.dir().join(name), port.address(0));
-    let config: follower::replica::Config = toml::from_str(&std::fs::read_to_string(folder.join(CONFIG))?)?;
+    let config: replica::Config = toml::from_str(&std::fs::read_to_string(folder.join(CONFIG))?)?;
     let mut cluster = config.follower.load(folder.join(CONFIG))?.cluster();
     // So it spends all that the voters allow it, and now and then tries to spend more.
     cluster.bytes_per_s = cluster.bytes_per_s.saturating_add(cluster.bytes_per_s.get() / 4);

@@ -1,0 +1,326 @@
+//! Asking for a withdrawal or a transfer, and following a withdrawal.
+
+use std::fmt::Display;
+
+use bitcoin::{
+    Address, Amount, Network, ScriptBuf, Txid, address::NetworkUnchecked, secp256k1::schnorr::Signature,
+};
+use federation::{
+    Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
+    addresses::opening_script,
+    settlement::Memo,
+    withdrawals::{Deferral, Refusal},
+};
+use serde::{Deserialize, Serialize};
+use threshold::Secret;
+use utoipa::{IntoParams, ToSchema};
+
+use super::{AccountName, Orphaned};
+
+/// Whom a request pays.
+pub trait Recipient: Display {
+    /// What is signed for it.
+    fn script(&self) -> ScriptBuf;
+}
+
+impl Recipient for Address {
+    fn script(&self) -> ScriptBuf {
+        self.script_pubkey()
+    }
+}
+
+impl Recipient for AccountName {
+    fn script(&self) -> ScriptBuf {
+        Memo::Account(self.0).script()
+    }
+}
+
+/// What is signed for an account, or for an address of this network.
+pub fn script_of(recipient: &str, network: Network) -> Option<ScriptBuf> {
+    if let Ok(payee) = recipient.parse::<AccountName>() {
+        return Some(payee.script());
+    }
+    Some(recipient.parse::<Address<NetworkUnchecked>>().ok()?.require_network(network).ok()?.script())
+}
+
+/// What is signed to pay `amount` to a recipient with this script. To pay an account nothing is to open an address for it.
+pub fn script_for(amount: Amount, script: ScriptBuf) -> ScriptBuf {
+    let owner = Memo::parse(&script).and_then(Memo::account).filter(|_| amount == Amount::ZERO);
+    owner.map_or(script, |owner| opening_script(&owner))
+}
+
+/// What a request asks for. Each kind has its own path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// A payment to an address.
+    Withdrawal,
+    /// A payment to an account.
+    Transfer,
+    /// A deposit address for an account.
+    Opening,
+}
+
+impl RequestKind {
+    /// What this request asks for.
+    pub fn of(request: &Request) -> Self {
+        match (request.payee(), request.opens()) {
+            (Some(_), _) => Self::Transfer,
+            (_, Some(_)) => Self::Opening,
+            _ => Self::Withdrawal,
+        }
+    }
+}
+
+/// A signed request. Keep it until it is decided: sending the same one again is always safe.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SignedRequest {
+    /// The account that pays, and signs.
+    #[serde(deserialize_with = "AccountName::key")]
+    #[schema(value_type = AccountName)]
+    pub account: Key,
+    /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
+    pub id: RequestId,
+    /// The recipient: an address for a withdrawal, and an account for a transfer or a new deposit address.
+    pub address: String,
+    /// Exactly what the recipient gets, which is 0 for a new deposit address. The account also pays the price.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// The highest price that the account will pay: see `/v1/quote`. Without it, that is `withdrawal_fee`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub max_fee: Option<Amount>,
+    /// BIP 340, on the hash tagged `ledgerline/withdrawal/v1` of
+    /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`. With a `max_fee` the tag is
+    /// `ledgerline/withdrawal/v2`, and `max_fee (8 bytes, big-endian)` follows the amount. For a transfer, the script is
+    /// `6a 23 4c 4c 01 ‖ the payee's account`, and for a new deposit address `6a 23 4c 4c 02 ‖ its owner`.
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    pub signature: Signature,
+}
+
+impl SignedRequest {
+    /// What it asks for.
+    pub fn kind(&self) -> RequestKind {
+        match (self.address.parse::<AccountName>(), self.amount) {
+            (Ok(_), Amount::ZERO) => RequestKind::Opening,
+            (Ok(_), _) => RequestKind::Transfer,
+            (Err(_), _) => RequestKind::Withdrawal,
+        }
+    }
+
+    /// Whether it pays an account.
+    pub fn is_transfer(&self) -> bool {
+        self.kind() == RequestKind::Transfer
+    }
+
+    /// What it asks for, unless its address is not one of this network.
+    pub fn request(&self, network: Network) -> Option<Request> {
+        let &Self { account, id, amount, max_fee, .. } = self;
+        Some(Request {
+            account,
+            id,
+            amount,
+            max_fee,
+            script: script_for(amount, script_of(&self.address, network)?),
+        })
+    }
+
+    /// Signs a request with a fresh id, which carries the present time.
+    pub fn new(
+        federation: &Digest,
+        account: &Secret,
+        to: &(impl Recipient + ?Sized),
+        amount: Amount,
+        max_fee: Option<Amount>,
+    ) -> Self {
+        let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
+        Self::with_id(federation, account, id, to, amount, max_fee)
+    }
+
+    /// Signs a request with this id.
+    pub fn with_id(
+        federation: &Digest,
+        secret: &Secret,
+        id: RequestId,
+        address: &(impl Recipient + ?Sized),
+        amount: Amount,
+        max_fee: Option<Amount>,
+    ) -> Self {
+        let account = Key::from(secret.public());
+        let request = Request { account, id, amount, max_fee, script: script_for(amount, address.script()) };
+        let signature = secret.sign(&request.message(federation).0);
+        Self { account, id, address: address.to_string(), amount, max_fee, signature }
+    }
+}
+
+/// Which withdrawal or transfer to quote.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct QuoteQuery {
+    /// What the recipient would get. 0 to an account quotes a new deposit address for it.
+    #[param(value_type = u64, maximum = 2_100_000_000_000_000_u64)]
+    pub amount: Amount,
+    /// The recipient: an address for a withdrawal, and an account for a transfer.
+    pub address: String,
+}
+
+/// The price of a request. It binds nobody: the price is fixed when the request is accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Quote {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The price now, for a withdrawal that has a payout to itself. One that shares a payout may pay less.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
+    /// A bound to sign, which leaves room for the market to double. The account pays the price, and not the bound.
+    #[schema(value_type = u64)]
+    pub max_fee: Amount,
+    /// Why the request would get a 503 just now, if it would.
+    pub deferral: Option<Deferral>,
+}
+
+/// A request is accepted, for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Accepted {
+    /// Always `accepted`, however far the payment has come since.
+    pub status: WithdrawalStatus,
+    /// Its place in the order of payment. Transfers are numbered apart from withdrawals. For a new deposit
+    /// address, it is that address's number.
+    pub sequence: Sequence,
+    /// What the account has paid on top of the amount. It is final.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
+    /// The request's account.
+    pub account: Key,
+    /// The request's id.
+    pub id: RequestId,
+    /// Where on the log it was accepted.
+    pub position: Position,
+}
+
+/// How far a withdrawal has come. It never goes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WithdrawalStatus {
+    /// It will be paid.
+    Accepted,
+    /// Most members have seen their ledger node take its payout.
+    Broadcast,
+    /// Its payout has been in a settled block. `orphaned` says whether it still is.
+    Settled,
+    /// It will never be paid.
+    Refused,
+}
+
+/// A decided request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Withdrawal {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The request's account.
+    pub account: Key,
+    /// The request's id.
+    pub id: RequestId,
+    /// The recipient. Null for a script, put on the log directly, that has no address.
+    pub address: Option<String>,
+    /// What the recipient gets.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// What the account paid on top of that. It is 0 if the request was refused.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
+    /// How far it has come. If it has `parts`, that is how far the slowest has.
+    pub status: WithdrawalStatus,
+    /// Its place in the order of payment, unless it was refused.
+    pub sequence: Option<Sequence>,
+    /// Why it was refused.
+    pub reason: Option<Refusal>,
+    /// Its payout, once that is planned, or the last of its `parts`.
+    #[schema(value_type = Option<String>)]
+    pub txid: Option<Txid>,
+    /// Its output there.
+    pub vout: Option<u32>,
+    /// The block in which the payout last settled, once it has. Of `parts` it is the highest, once all have.
+    pub height: Option<Height>,
+    /// Whether a deep reorganisation has taken that block away, and the payout has not settled again. It is then
+    /// unpaid, although `status` never goes back. It is paid only if it is `settled` and this is `false`.
+    pub orphaned: Orphaned,
+    /// Whether the ledger has dropped its payout from the mempool since it was `broadcast`. The same payout is sent
+    /// again, and a sponsor raises its fee if need be.
+    pub evicted: bool,
+    /// Where on the log it was decided.
+    pub decided_at: Position,
+    /// When that was.
+    pub decided_time: Timestamp,
+    /// The outputs that add up to `amount`, if it takes more coins than one transaction can spend. Otherwise it is left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parts: Vec<WithdrawalPart>,
+}
+
+/// One of the outputs that pay a large withdrawal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WithdrawalPart {
+    /// Its payout.
+    #[schema(value_type = String)]
+    pub txid: Txid,
+    /// Its output there.
+    pub vout: u32,
+    /// What that pays.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// How far it has come.
+    pub status: WithdrawalStatus,
+    /// The block in which it last settled, once it has.
+    pub height: Option<Height>,
+    /// Whether a deep reorganisation has taken that block away.
+    pub orphaned: Orphaned,
+    /// Whether the ledger has dropped it from the mempool.
+    pub evicted: bool,
+}
+
+/// Which withdrawals to list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct WithdrawalQuery {
+    /// Lists this account's, refused ones too, in the order of their decisions. Without it, all accepted ones are listed, by sequence.
+    pub account: Option<AccountName>,
+    /// The `next` of the page before.
+    pub after: Option<String>,
+    /// Lists from the newest backwards.
+    pub newest_first: Option<bool>,
+    /// The most items to give: 100 by default, and never more than 1,000.
+    pub limit: Option<u32>,
+    /// Takes an answer with `caught_up: false` rather than a 503. It is for operators, while the log stands still.
+    pub allow_old: Option<bool>,
+}
+
+/// How long recent withdrawals waited, on the log's clock: from the block that accepted one to the block by which
+/// most members had reported that the ledger took its payout. So a wait includes the delay of those reports, and
+/// leaves out the request's way to the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Waits {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// False if this gateway could not show that the answer is the present.
+    pub caught_up: bool,
+    /// Accepted withdrawals that are still waiting.
+    pub waiting: u64,
+    /// How long the oldest of them has waited.
+    pub oldest_waiting_ms: u64,
+    /// The seconds of the last ten minutes in which waits ended, oldest first.
+    pub items: Vec<WaitSecond>,
+}
+
+/// The waits that ended in one second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitSecond {
+    /// When the second began.
+    pub time: Timestamp,
+    /// How many there were.
+    pub count: u64,
+    /// Their median.
+    pub p50_ms: u64,
+    /// Their 99th percentile.
+    pub p99_ms: u64,
+    /// The longest.
+    pub max_ms: u64,
+}

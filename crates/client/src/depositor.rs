@@ -1,0 +1,494 @@
+//! A depositor's side: withdrawing and transferring so that no retry can pay twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use federation::sheets::Fate;
+use federation::{AddressNumber, Amount, Digest, Key, Position, RequestId, Sequence};
+use futures::{StreamExt, stream::FuturesUnordered};
+use keys::AccountKey;
+use serde::Serialize;
+use service::files;
+use tokio::time::Instant;
+
+use crate::Client;
+use crate::api::{
+    Account, AccountName, Orphaned, Quote, Recipient, RequestKind, SignedRequest, Withdrawal,
+    WithdrawalStatus, script_of,
+};
+use crate::canvass::{ask_each, unanimous, until_unanimous};
+use crate::trust::Trust;
+use crate::words::sat;
+use crate::{ownership, proven};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Honest gateways differ about a balance only while one lags, or while the account is busy.
+const BALANCE_PATIENCE: Duration = Duration::from_secs(5);
+/// A gateway that is catching up is waited for this long, whatever the others quote.
+const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
+/// A gateway may always ask for this bound. It pays for a small withdrawal at the default `max_fee_rate`.
+const LEAST_CEILING: Amount = Amount::from_sat(200_000);
+/// It may never ask for more than this, which is less than a payout of the most inputs costs at that rate.
+const HIGHEST_CEILING: Amount = Amount::from_sat(4_000_000);
+
+/// What a depositor wants paid.
+pub struct Order {
+    /// An address to withdraw to, or an account to transfer to.
+    pub to: Box<dyn Recipient>,
+    /// What the recipient gets. 0 to an account opens a deposit address for it.
+    pub amount: Amount,
+    /// The highest price to pay, if not the bound of [`quote`].
+    pub max_fee: Option<Amount>,
+    /// The federation to sign for, if not the one that all the gateways name.
+    pub federation: Option<Digest>,
+    /// How long to wait for a quote from gateways that are catching up.
+    pub patience: Duration,
+}
+
+impl Order {
+    /// The one signed request for this order. It is on disk before it is ever sent, and is read from there ever
+    /// after: the federation pays a request at most once, so the same file can never pay twice.
+    /// `tell` hears the price of a new request, and the bound that is signed.
+    pub async fn request(
+        self,
+        gateway: &Client,
+        key: &AccountKey,
+        file: &Path,
+        tell: impl Fn(&Price),
+    ) -> Result<SignedRequest> {
+        let Self { to, amount, max_fee, federation, patience } = self;
+        let saved = || {
+            let request = read_request(file)?;
+            let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
+                && request.address == to.to_string();
+            ensure!(same, "{} holds another request; use a new file for each", file.display());
+            Ok(request)
+        };
+        if file.try_exists()? {
+            return saved();
+        }
+        let (federation, price) = terms(gateway, &*to, amount, federation, patience).await?;
+        let (fee, limit) = (price.lowest_fee, max_fee.unwrap_or(ceiling(amount)));
+        ensure!(
+            fee <= limit || price.unanswered == 0,
+            "there is no quote from {} of the gateways, and the rest may be lying with a price of {}. Try again when all answer",
+            price.unanswered,
+            sat(fee.to_sat())
+        );
+        ensure!(
+            fee <= limit,
+            "the gateways say that the price is {} now, which is more than `--max-fee` ({})",
+            sat(fee.to_sat()),
+            sat(limit.to_sat())
+        );
+        let max_fee = max_fee.unwrap_or(price.max_fee);
+        tell(&Price { max_fee, ..price });
+        let request = SignedRequest::new(&federation, &key.0, &*to, amount, Some(max_fee));
+        match files::write(
+            file,
+            "A signed request. However often it is sent, it is paid at most once.",
+            &request,
+        ) {
+            // Another run of this command has been quicker. To sign into another file would pay twice.
+            Err(_) if read_request(file).is_ok_and(|other| other.id != request.id) => saved(),
+            written => written.map(|()| request),
+        }
+    }
+}
+
+/// What the gateways say of a price, and the bound to sign.
+#[derive(Clone, Copy, Serialize)]
+pub struct Price {
+    position: Position,
+    /// The price now, if every gateway names the same.
+    fee: Option<Amount>,
+    lowest_fee: Amount,
+    highest_fee: Amount,
+    /// How many gateways have given no quote.
+    unanswered: usize,
+    max_fee: Amount,
+}
+
+impl fmt::Display for Price {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [lowest, highest, bound] =
+            [self.lowest_fee, self.highest_fee, self.max_fee].map(|amount| sat(amount.to_sat()));
+        let named = if lowest == highest { lowest } else { format!("from {lowest} to {highest}") };
+        match self.unanswered {
+            _ if self.fee.is_some() => write!(f, "The price is {named} now, and at most {bound}"),
+            0 => write!(f, "The gateways name prices {named}. It is at most {bound}"),
+            count => write!(
+                f,
+                "No quote from {count} of the gateways, and the rest say {named}. It is at most {bound}"
+            ),
+        }
+    }
+}
+
+/// The prices that the gateways name, and the highest bound, as far as a gateway may be trusted with that.
+pub async fn quote(
+    gateways: &Client,
+    to: &dyn Recipient,
+    amount: Amount,
+    federation: Option<Digest>,
+    patience: Duration,
+) -> Result<Price> {
+    Ok(terms(gateways, to, amount, federation, patience).await?.1)
+}
+
+async fn terms(
+    gateways: &Client,
+    to: &dyn Recipient,
+    amount: Amount,
+    ours: Option<Digest>,
+    patience: Duration,
+) -> Result<(Digest, Price)> {
+    let gateways: Vec<_> = gateways.each().collect();
+    let started = Instant::now();
+    let lags = |error: &anyhow::Error| error.downcast_ref().is_some_and(crate::Error::is_catching_up);
+    let is_ours = |(named, _): &Offer| ours.is_none_or(|ours| ours == *named);
+    // A liar can choose the round that ends the wait, so the bounds of earlier ones count too.
+    let mut highest_bound = Amount::ZERO;
+    let offers = loop {
+        let offers = newest_offers(gateways.len(), |index| offer(&gateways[index], to, amount)).await;
+        let bounds = offers.iter().flatten().filter(|it| is_ours(it)).map(|(_, quote)| quote.max_fee);
+        highest_bound = bounds.fold(highest_bound, Amount::max);
+        // Without the genesis file, an offer may be a liar's for another federation, and only a second one shows that.
+        // A dear one may be a liar's too.
+        let is_enough =
+            ours.is_some() && offers.iter().flatten().any(|it| is_ours(it) && it.1.fee <= LEAST_CEILING);
+        let is_enough = is_enough && started.elapsed() >= QUOTE_PATIENCE;
+        let may_come = !is_enough && offers.iter().any(|it| it.as_ref().is_err_and(lags));
+        if !may_come || started.elapsed() >= patience {
+            break offers;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    };
+    let unanswered = offers.iter().filter(|offer| offer.is_err()).count();
+    let highest_fee = offers.iter().flatten().filter(|it| is_ours(it)).map(|(_, quote)| quote.fee).max();
+    let (federation, Quote { position, fee: lowest_fee, max_fee, .. }) = reconcile(offers, ours)?;
+    let highest_fee = highest_fee.unwrap_or(lowest_fee);
+    let max_fee = max_fee.max(highest_bound);
+    // A gateway without an offer may be the only honest one. But anyone may have silenced it, so it asks for little.
+    let max_fee = if unanswered > 0 {
+        max_fee.max(lowest_fee).clamp(LEAST_CEILING, ceiling(amount))
+    } else {
+        max_fee.min(ceiling(amount)).max(lowest_fee)
+    };
+    let fee = (unanswered == 0 && lowest_fee == highest_fee).then_some(lowest_fee);
+    Ok((federation, Price { position, fee, lowest_fee, highest_fee, unanswered, max_fee }))
+}
+
+/// The highest bound that is signed on a gateway's word. Only the depositor can allow more.
+fn ceiling(amount: Amount) -> Amount {
+    (amount / 100).clamp(LEAST_CEILING, HIGHEST_CEILING)
+}
+
+/// What one gateway would have us sign: for which federation, and at what price.
+type Offer = (Digest, Quote);
+
+async fn offer(gateway: &Client, to: &dyn Recipient, amount: Amount) -> Result<Offer> {
+    let status = gateway.status().await?;
+    ensure!(script_of(&to.to_string(), status.network).is_some(), "that is no address on {}", status.network);
+    Ok((status.federation_id, gateway.quote(to, amount).await?))
+}
+
+/// An offer or an error from each gateway. Those that have answered are asked again until the last one has, so that a
+/// slow liar cannot make an honest quote stale.
+async fn newest_offers<F>(gateways: usize, ask: impl Fn(usize) -> F) -> Vec<Result<Offer>>
+where
+    F: Future<Output = Result<Offer>>,
+{
+    let ask = &ask;
+    let ask_after = |pause, gateway| async move {
+        tokio::time::sleep(pause).await;
+        (gateway, ask(gateway).await)
+    };
+    let mut calls: FuturesUnordered<_> = (0..gateways).map(|each| ask_after(Duration::ZERO, each)).collect();
+    let mut newest = BTreeMap::new();
+    while newest.len() < gateways
+        && let Some((gateway, offer)) = calls.next().await
+    {
+        if offer.is_ok() || !newest.contains_key(&gateway) {
+            newest.insert(gateway, offer);
+        }
+        calls.push(ask_after(POLL_INTERVAL, gateway));
+    }
+    newest.into_values().collect()
+}
+
+/// Terms that the log accepts if any one offer is true. The log sets the price, so a lie can only lift the bound
+/// on it, which is why there is a [`ceiling`].
+fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<Offer> {
+    let check = |offer: Offer| {
+        ensure!(federation.is_none_or(|ours| ours == offer.0), "the gateway serves another federation");
+        Ok(offer)
+    };
+    let mut offers: Vec<_> = offers.into_iter().map(|offer| check(offer?)).collect();
+    offers.sort_by_key(Result::is_err);
+    let (federation, mut quote) = offers.remove(0)?;
+    for (named, other) in offers.into_iter().flatten() {
+        ensure!(named == federation, "the gateways name different federations; give `--genesis`");
+        (quote.fee, quote.max_fee) = (quote.fee.min(other.fee), quote.max_fee.max(other.max_fee));
+    }
+    Ok((federation, quote))
+}
+
+/// Reads a request that [`Order::request`] wrote.
+pub fn read_request(file: &Path) -> Result<SignedRequest> {
+    files::read(file, "a signed request")
+}
+
+/// An accepted request.
+#[derive(Serialize)]
+pub struct Receipt {
+    status: WithdrawalStatus,
+    account: Key,
+    id: RequestId,
+    sequence: Sequence,
+    /// The address that it has opened.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    number: Option<AddressNumber>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owner: Option<Key>,
+    fee: Amount,
+    /// Whether a threshold of members vouches for this, and not only a gateway.
+    proven: bool,
+}
+
+impl fmt::Display for Receipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, sequence, fee, proven, .. } = self;
+        writeln!(
+            f,
+            "Request {id} is accepted for good, as number {sequence}. Its price was {}",
+            sat(fee.to_sat())
+        )?;
+        if let Some((owner, number)) = self.owner.map(AccountName).zip(self.number) {
+            writeln!(f, "`custody account deposit {owner} --number {number}` prints where to pay.")?;
+        }
+        f.write_str(if *proven {
+            "The members vouch for that."
+        } else {
+            "That is the gateways' word: `--genesis` checks it."
+        })
+    }
+}
+
+/// Sends a request until it is decided, and otherwise says what is safe to do next. With the genesis file, no
+/// gateway's answer is believed. Without it, only one that they all give is.
+pub async fn send(
+    gateway: &Client,
+    trust: Option<&Trust>,
+    request: &SignedRequest,
+    patience: Duration,
+) -> Result<Receipt> {
+    let (&SignedRequest { account, id, .. }, proven) = (request, trust.is_some());
+    let (sequence, fee) = match trust {
+        Some(trust) => send_until_proven(gateway, trust, request, patience).await?,
+        None => send_on_trust(gateway, request, patience).await?,
+    };
+    let owner = request
+        .address
+        .parse()
+        .ok()
+        .filter(|_| request.kind() == RequestKind::Opening)
+        .map(|AccountName(it)| it);
+    let number = owner.map(|_| AddressNumber(sequence.0 as u32));
+    if let (Some(trust), Some(owner), Some(number)) = (trust, owner, number) {
+        ownership::remember(trust, owner, number);
+    }
+    Ok(Receipt { status: WithdrawalStatus::Accepted, account, id, sequence, number, owner, fee, proven })
+}
+
+async fn send_until_proven(
+    gateway: &Client,
+    trust: &Trust,
+    request: &SignedRequest,
+    patience: Duration,
+) -> Result<(Sequence, Amount)> {
+    let deliver = async {
+        let answer = gateway.withdraw(request, patience).await;
+        eprintln!(
+            "Not proven yet: {}",
+            answer.map_or_else(|error| error.to_string(), |_| "a gateway accepts it".into())
+        );
+        std::future::pending().await
+    };
+    let fate = tokio::select! {
+        fate = proven::fate(gateway, trust, request, patience) => fate,
+        never = deliver => never,
+    };
+    match fate.map_err(|error| undecided(format!("nothing is proven: {error:#}")))? {
+        Fate::Accepted(sequence, fee) => Ok((sequence, fee)),
+        Fate::Refused(reason, price) => Err(refused(reason, price)),
+        Fate::Displaced => Err(refused("the account has used this id for other contents", None)),
+        Fate::Expired => Err(refused("the request expired without being accepted", None)),
+    }
+}
+
+fn undecided(why: impl fmt::Display) -> anyhow::Error {
+    anyhow!("undecided, and it may yet be paid: {why}. Run the same command again, with the same file")
+}
+
+fn refused(why: impl fmt::Display, price: Option<Amount>) -> anyhow::Error {
+    anyhow!("refused for good, and nothing was paid: {why}{}", mention(price))
+}
+
+fn mention(price: Option<Amount>) -> String {
+    price.map(|price| format!(". The price was {}", sat(price.to_sat()))).unwrap_or_default()
+}
+
+async fn send_on_trust(
+    gateways: &Client,
+    request: &SignedRequest,
+    patience: Duration,
+) -> Result<(Sequence, Amount)> {
+    let ask = async |gateway: &Client| match gateway.withdraw(request, patience).await {
+        Ok(accepted) => Ok(Ok((accepted.sequence, accepted.fee))),
+        Err(error) if error.problem().is_some_and(|it| matches!(it.status, 409 | 422)) => Ok(Err(error)),
+        // Even a 400 is not final: whoever has seen the request can send it once the account has money.
+        Err(error) => Err(error.into()),
+    };
+    let answers = unanimous(ask_each(gateways, ask).await, |answer| answer.as_ref().ok().copied());
+    let advice = "Without `--genesis`, every gateway must give the same answer";
+    let mut reasons = BTreeSet::new();
+    for answer in answers.map_err(|error| undecided(format!("{error}. {advice}")))? {
+        match answer {
+            Ok(accepted) => return Ok(accepted),
+            Err(why) => reasons.insert(format!("{why}{}", mention(why.problem().and_then(|it| it.price)))),
+        };
+    }
+    bail!(
+        "refused for good, unless every gateway lies, so check with `--genesis` before you sign another: {}",
+        Vec::from_iter(reasons).join("; or, by another gateway's word: ")
+    )
+}
+
+/// Waits until the gateways agree that an accepted request has come this far. `tell` hears of each step on the way.
+/// It waits for an orphaned payout to return, but not for a halt to end, which may take days.
+/// Nothing proves a payout's progress, so it gives up once they have not all said the same for `patience`.
+pub async fn follow(
+    gateways: &Client,
+    request: &SignedRequest,
+    receipt: &Receipt,
+    goal: WithdrawalStatus,
+    patience: Duration,
+    mut tell: impl FnMut(&Withdrawal),
+) -> Result<Withdrawal> {
+    let fits_receipt = |it: &Withdrawal| {
+        it.status != WithdrawalStatus::Refused
+            && (it.account, it.id, it.amount) == (request.account, request.id, request.amount)
+            && (it.sequence, it.fee) == (Some(receipt.sequence), receipt.fee)
+    };
+    let (mut told, mut agreed_at) = (None, Instant::now());
+    loop {
+        let answers = ask_each(gateways, async |it| it.withdrawal(&request.account, request.id).await).await;
+        let is_archived = answers.iter().all(|it| it.as_ref().is_err_and(|error| error.is_archived()));
+        ensure!(!is_archived, "it is accepted, and no gateway remembers its payout: ask `custody log find`");
+        // A gateway that denies the receipt is lying. One that has no word may be the only honest one.
+        let words =
+            answers.into_iter().map(|it| it.ok().flatten()).filter(|it| it.as_ref().is_none_or(fits_receipt));
+        let words = words.map(|word| word.context("no answer")).collect();
+        let all_but_its_age =
+            |it: &Withdrawal| Withdrawal { position: Position(0), address: None, ..it.clone() };
+        let Some(word) = unanimous(words, all_but_its_age).ok().and_then(|mut words| words.pop()) else {
+            ensure!(
+                agreed_at.elapsed() < patience,
+                "it is accepted and will be paid, so sign no other. But not all gateways answer the same about its \
+                 payout: ask only those that you trust, or look for it with your own Bitcoin node"
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+            continue;
+        };
+        match (Withdrawal { address: Some(request.address.clone()), ..word }) {
+            withdrawal if withdrawal.orphaned == Orphaned::UNKNOWN => bail!(
+                "{}. Sign no other request: ask again once the federation has resumed, or ask your own Bitcoin node",
+                describe(&withdrawal)
+            ),
+            withdrawal if withdrawal.status >= goal && withdrawal.orphaned == Orphaned::NO => {
+                return Ok(withdrawal);
+            }
+            withdrawal if told != Some((withdrawal.status, withdrawal.orphaned)) => {
+                told = Some((withdrawal.status, withdrawal.orphaned));
+                tell(&withdrawal);
+            }
+            _ => {}
+        }
+        agreed_at = Instant::now();
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// An account's balance, if every gateway gives it. Nothing proves one.
+pub async fn balance(gateways: &Client, account: &Key) -> Result<Account> {
+    let ask = async |gateway: &Client| Ok(gateway.account(account).await?);
+    let answers =
+        until_unanimous(gateways, BALANCE_PATIENCE, ask, |it| (it.account, it.balance, it.available)).await;
+    let advice =
+        "the balance is not known until every gateway gives the same, so ask only those that you trust";
+    let mut answers = answers.context(advice)?;
+    // It grows with time, so honest gateways differ.
+    let outflow_room = answers.iter().filter_map(|it| it.outflow_room).min();
+    Ok(Account { outflow_room, ..answers.remove(0) })
+}
+
+/// A withdrawal in one line.
+pub fn describe(withdrawal: &Withdrawal) -> String {
+    let Withdrawal { id, amount, .. } = withdrawal;
+    let plural = if withdrawal.parts.is_empty() { "" } else { "s" };
+    let output = crate::words::outputs(withdrawal).map(|outputs| format!(", in output{plural} {outputs}"));
+    let state = match (withdrawal.status, withdrawal.reason) {
+        _ if withdrawal.orphaned == Orphaned::YES => {
+            "UNPAID, as a deep reorganisation has undone its payout".into()
+        }
+        _ if withdrawal.orphaned == Orphaned::UNKNOWN => {
+            "IN DOUBT, as a deep reorganisation may have undone its payout".into()
+        }
+        (WithdrawalStatus::Accepted, _) => "accepted, and will be paid".into(),
+        _ if withdrawal.evicted => "evicted from the ledger's mempool, and being sent again".into(),
+        (WithdrawalStatus::Broadcast, _) => "broadcast".into(),
+        (WithdrawalStatus::Settled, _) => "settled".into(),
+        (WithdrawalStatus::Refused, reason) => {
+            format!("refused: {}", reason.map(|r| r.to_string()).unwrap_or_default())
+        }
+    };
+    format!("Withdrawal {id} of {} is {state}{}", sat(amount.to_sat()), output.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn offer(federation: u8, fee: u64) -> Offer {
+        let (fee, max_fee) = (Amount::from_sat(fee), Amount::from_sat(2 * fee));
+        (Digest([federation; 32]), Quote { position: Default::default(), fee, max_fee, deferral: None })
+    }
+
+    #[test]
+    fn no_lying_gateway_has_a_request_signed_that_the_log_would_refuse() {
+        let truth = offer(1, 100);
+        for lie in [Ok(offer(1, 0)), Ok(offer(1, 9_000)), Ok(offer(2, 100)), Err(anyhow::anyhow!("no"))] {
+            let (federation, quote) = reconcile(vec![lie, Ok(truth)], Some(truth.0)).unwrap();
+            assert!(federation == truth.0 && quote.fee <= truth.1.fee && quote.max_fee >= truth.1.max_fee);
+        }
+        assert!(reconcile(vec![Ok(offer(2, 100)), Ok(truth)], None).is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_gateway_cannot_make_an_honest_quote_stale() {
+        let start = Instant::now();
+        let ask = |gateway| async move {
+            if gateway == 0 {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                anyhow::bail!("no answer");
+            }
+            Ok(offer(1, if start.elapsed() < Duration::from_secs(3) { 100 } else { 900 }))
+        };
+        let (_, quote) = reconcile(newest_offers(2, ask).await, None).unwrap();
+        assert_eq!(quote.max_fee, offer(1, 900).1.max_fee);
+    }
+}

@@ -1,0 +1,76 @@
+//! A running replica's own copies of the finished volumes, and which of those it must wait for.
+
+use std::{
+    collections::BTreeSet,
+    convert::Infallible,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bulletin::Status;
+use follower::{
+    Federation,
+    bound::Alarm,
+    census::{Census, Holdings},
+};
+use tokio::{sync::watch, time::sleep};
+
+/// How often a replica that lacks a volume asks the others about it.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// Where a running replica's own holdings come from.
+pub(super) struct Stock {
+    kept: watch::Receiver<Vec<bulletin::Volume>>,
+    /// It must be set as soon as the replica has started.
+    pub status: OnceLock<Status>,
+    pub archived: AtomicU64,
+    pub alarm: Alarm,
+}
+
+impl Stock {
+    pub fn new(kept: watch::Receiver<Vec<bulletin::Volume>>) -> Self {
+        Self { kept, status: OnceLock::new(), archived: 0.into(), alarm: Alarm::default() }
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let first_kept = self.kept.borrow().first().map_or(0, |volume| volume.number);
+        Holdings {
+            first_kept,
+            archived: self.archived.load(Ordering::Relaxed),
+            whole: self.status.wait().whole_volumes().split_off(&first_kept),
+        }
+    }
+}
+
+/// Keeps `excused` at the volumes that this replica lacks, and need not wait for.
+pub(super) async fn keep_excusing(
+    federation: &Federation,
+    key: &[u8; 32],
+    own: &Stock,
+    excused: &watch::Sender<BTreeSet<u64>>,
+) -> Infallible {
+    let (mut archived, mut awaited) = (BTreeSet::new(), Vec::new());
+    loop {
+        let lacking: BTreeSet<_> = own.holdings().lacking(federation.volume().number).collect();
+        if lacking.is_subset(&archived) {
+            excused.send_replace(archived.clone());
+        } else {
+            let census = Census::take(federation, Some(key)).await;
+            archived.extend(lacking.iter().filter(|volume| census.is_pruned(**volume)));
+            let is_awaited = |volume: &u64| !archived.contains(volume) && census.needs_a_copy(*volume);
+            let (volumes, others): (Vec<_>, Vec<_>) = lacking.into_iter().partition(is_awaited);
+            excused.send_replace(others.into_iter().chain(archived.iter().copied()).collect());
+            if !volumes.is_empty() && volumes != awaited {
+                tracing::info!(
+                    ?volumes,
+                    "not ready until it has copied these finished volumes, which another replica has or may have"
+                );
+            }
+            awaited = volumes;
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
