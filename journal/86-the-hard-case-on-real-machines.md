@@ -6,3 +6,24 @@ On one host the hard case waits 0.9 to 1.6 s and sweeps for 85 s. Its 103 signer
 **With a machine for each node, what are the wait and the sweep, and what limits them then?** And does a provider whose machines really vanish cost more than one that our relays cut off?
 
 One host cannot say. The smallest cluster that can has 117 machines: 2 vCPUs for each of 103 signers, 7 replicas and 5 gateways, and 8 each for the ledger and the load.
+
+## The one run
+
+The code was `52375878`, and the seed 8601. The machines had AVX-512 IFMA. Traffic went through userspace tunnels with an MTU of 60,000 bytes, and the five providers' delays were simulated. The one ledger was 2 ms or so from every node.
+Twenty seconds after activation we cut off the west's 24 machines, with a leader of the log, until the old epoch had retired. That was about 6 s after the third burst, **so the case was easier than on one host,** where they coincide.
+
+It kept every promise and refused none of 8,787 requests. **The wait was 1,201 ms, and the sweep 74 s.** Key generation took 1.7 s, and the log's longest gap 912 ms.
+
+| | Before the loss | After it |
+|---|---|---|
+| Median wait in each 5 s, ms | 486 to 544 | 666 to 769 |
+| Longest wait in each 5 s, ms | 699 to 838, bursts included | 952 to 1,203 |
+| vCPUs that a signer's machine used in the sweep, of 2, in two samples | 0.45 to 0.52 | 0.25 to 0.45 |
+| The ledger sent in the sweep, MB/s | 215 to 295 | 83 to 102 |
+
+- **Processors limit neither figure.** The longest wait came 40 s after the loss, and not at it. Without its leader the log is slow, and a batch that misses a block waits up to 370 ms for the next.
+- **The log probably limits the sweep.** A block plans eight reshapes, and [3.7 blocks a second](71-the-hard-case.md#the-result) then allow 4,900 coins a second, which fits.
+
+[Planning 32 in a block](86-more-reshapes.patch) should lift that limit. It passes the duties' tests and the seeds, but four tests of the state machine fail with it. We have neither examined those nor timed it, so it is out.
+
+**Still unanswered:** no machine was destroyed, and one run shows no spread.
