@@ -178,7 +178,7 @@ It found two serious bugs that our other tests had missed, [in a split](19-coord
 All its profiles had flat fees, which no real federation has, so another second reader added `priced` (`07ff51b`). It could have believed the rate that a gateway
 shows. It replays the members' reports instead, and the documents were enough to get every price, quote and deposit fee to the satoshi at the first try. It also runs our own
 client among lying gateways, and found that a silent one could make the honest quote stale. Signing as soon as one gateway has quoted would let a quick liar set the bound,
-so the client still waits for all, and asks the early ones again (`5ccb37e`). [Its README](../lab/outside/README.md#what-is-promised-and-what-checks-it) lists each promise with its clauses.
+so the client still waits for all, and asks the early ones again (`5ccb37e`). [Its README](../lab/outside/PROMISES.md) lists each promise with its clauses.
 
 A third reader added `amended`, for transfers, the brake, amendments, releases, archives and proofs. It could have taken each volume's namespace and replicas from a gateway or from
 the export's headers. It works them out from the amendment's bytes on the log instead, and it replays the outflow limit and the votes to pause, so that each is exact at every position. The documents were
