@@ -1,0 +1,9 @@
+# 280. A URL given in place of a file was echoed with its password
+
+**Status:** fixed
+
+**Cause.** Only usage errors hid URLs. An error about a file quotes the file's name.
+
+**Fix.** A command's final error, and each failed check, loses all between `://` and the last `@`. Warnings, logs and a login without `://` are not covered.
+
+**Test.** `a_url_in_place_of_a_file_is_quoted_without_its_password`.
