@@ -175,7 +175,7 @@ The costs here are summaries, and most have not been measured.
 | 265 | [The log stood still while a replica asked lost peers for a block](265-the-log-waited-on-lost-peers.md) | fixed | A slow peer's first answer may be fetched twice. |
 | 283 | [A storm skipped a rotation, and then mistook the committee](283-a-storm-skipped-a-rotation.md) | fixed | None. |
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | open | |
-| 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | A URL given in place of a file was echoed with its password |
+| 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 
