@@ -1083,3 +1083,17 @@ By one who wrote none of them.
 | H15 | **Weaker,** and backed by [bug 234](bugs/234-coins-burnt-at-an-aborted-key.md). An aborted key was never given out, and H16 covers it |
 | R10 | **Weaker,** and backed by [entry 71](71-the-hard-case.md). Its note still excused more than the code does since `996ef492`, and now names only earlier sweeps |
 | `0e07d97b` | **Slightly weaker.** A batch with a seed's contents passed whatever its checksum was. That exemption is gone, a change that has had no second reader |
+
+## A second reading of the merged checker's changes
+
+By one who wrote none of them, and ran nothing. The merge itself, `7cf3bdf9`, was not read.
+
+| Change | Verdict |
+|---|---|
+| The three tests of `ee0bd41f` | Stricter. Each keeps its old case |
+| The fuzz target `snapshots` | Stricter. Its seed does not make every run alike |
+| `withdrawals.fitting` | Stricter, and adds no chance of failure: `solvency.liquid` already fails on that refusal |
+| The storm's early verdict, two falsifications, and [bug 283](bugs/283-a-storm-skipped-a-rotation.md) | Sound |
+| The storm's rule of evidence | Stricter. A slow run that never meets some case now fails |
+| CI's `outside_calm` | **Left:** it asserts speed, since A9, A26 and M18 allow a gateway 5 s of lag, and A12 3 s. Without a network namespace it passes untested |
+| `ff331b54` | **Left:** a password that holds `://` is printed up to there. An error with a URL and a later, unrelated `@` loses the text between them |
