@@ -153,6 +153,35 @@ fn former_members_who_spend_late_deposits_freeze_no_other_that_is_valuable() {
     assert_eq!((world.balance(world.account()), world.state.books().held.count), (before + 3 * BTC, 2));
 }
 
+/// How many of these late deposits are never credited, if former members spend the first before its move does.
+fn uncredited_after_a_theft(amounts: &[u64]) -> usize {
+    let mut world = rotated();
+    world.bequeath();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    let memo = Some(Memo::Account(world.account()));
+    let paid = Vec::from_iter(amounts.iter().map(|amount| world.pay(&world.address(0), &[*amount], memo)));
+    for _ in 0..60 {
+        world.mempool.retain(|(it, ..)| it.input.iter().all(|it| it.previous_output != paid[0]));
+        world.advance(1);
+    }
+    amounts.len() - released(&world)
+}
+
+#[test]
+#[should_panic(expected = "its neighbours are frozen")]
+fn known_bug_287_a_stolen_late_deposit_freezes_no_small_one() {
+    assert_eq!(uncredited_after_a_theft(&[AMOUNT, BTC, BTC]), 1);
+    assert_eq!(uncredited_after_a_theft(&[AMOUNT; 3]), 1, "its neighbours are frozen");
+}
+
+#[test]
+#[should_panic(expected = "its neighbours are frozen")]
+fn known_bug_287_a_stolen_late_deposit_freezes_no_valuable_one_in_a_flood() {
+    let rising = |count| Vec::from_iter((0..count).map(|it| BTC / 100 + it));
+    assert_eq!(uncredited_after_a_theft(&rising(65)), 1);
+    assert_eq!(uncredited_after_a_theft(&rising(66)), 1, "its neighbours are frozen");
+}
+
 #[test]
 fn of_a_flood_of_valuable_deposits_only_the_largest_move_alone() {
     let mut world = rotated();
