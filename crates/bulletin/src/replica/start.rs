@@ -110,11 +110,12 @@ async fn outwait_lost_votes(node: &Node, has_voted: bool) {
     }
 }
 
-/// Resolves once all the other replicas answer, and nobody has shown a block. So the log can tell operators which members have
-/// yet to start.
+/// Resolves once all the other replicas answer, and nobody has shown a block or named another volume. So the log can tell operators
+/// which members have yet to start. A stranger can only make it wait for the members, as the first key must anyway.
 async fn founding(node: &Node, patience: Duration) {
     sleep(FOUNDING_PAUSE).await;
-    while !survey(node, patience).await.silent.is_empty() || node.knows_of_a_block() {
+    let is_doubted = || node.knows_of_a_block() || node.may_be_past.load(Ordering::Relaxed);
+    while !survey(node, patience).await.silent.is_empty() || is_doubted() {
         sleep(patience).await;
     }
 }

@@ -1,0 +1,62 @@
+//! Every replica has lost its disk, which looks like a founding. None may begin the log a second time.
+
+use bulletin::{Block, Cluster, block_at};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    load::{until_all_vote, until_it_awaits},
+    members::{EVERYONE, Members},
+    restarts::{LONG, append, assert_goes_on_from, votes_cast, wipe},
+    testnet::Testnet,
+};
+
+/// All nodes have stopped, and only the members have these blocks.
+async fn after_the_loss() -> (Testnet, Members, Vec<Block>) {
+    let mut net = Testnet::new(4);
+    let mut members = Members::of(&mut net);
+    members.start_all(&net.cluster).await;
+    net.start_all();
+    until_all_vote(&net, &[0, 1, 2, 3], 1).await;
+    members.until_sealed().await;
+    let log = append(&net.cluster).await;
+    members.until_all_have(&log).await;
+    members.stop_all();
+    net.kill_all();
+    (0..4).for_each(|index| wipe(&net, index));
+    (net, members, log)
+}
+
+/// Signers keep two volumes, so from the third on they have nothing of the first to show.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_asks_for_a_later_volume_shows_that_this_is_no_founding() {
+    let (mut net, mut members, log) = after_the_loss().await;
+    let _member = members.stand_at(0, &log[0], &Cluster { namespace: [3; 32], ..net.cluster.clone() });
+    net.start_all();
+    until_it_awaits(&net, 0, EVERYONE).await;
+    sleep(2 * LONG).await;
+    assert!((0..4).all(|index| votes_cast(&net, index) == 1), "a replica did not wait");
+    members.start_all(&net.cluster).await;
+    assert_goes_on_from(&log, &net.cluster, &members).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stranger_who_asks_for_another_volume_stops_no_founding_that_the_members_attend() {
+    let mut net = Testnet::new(4);
+    let mut members = Members::of(&mut net);
+    let _stranger = members.deny_all(&Cluster { namespace: [3; 32], ..net.cluster.clone() });
+    net.start_all();
+    until_it_awaits(&net, 0, EVERYONE).await;
+    sleep(LONG).await;
+    members.start_all(&net.cluster).await;
+    assert_goes_on_from(&[], &net.cluster, &members).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a rival log has begun")]
+async fn known_bug_288_replicas_that_have_all_lost_their_disks_wait_though_no_other_node_runs() {
+    let (mut net, _members, log) = after_the_loss().await;
+    net.start_all();
+    if let Ok(first) = timeout(12 * LONG, block_at(net.cluster.clone(), 1)).await {
+        assert_eq!(first.unwrap().hash, log[0].hash, "a rival log has begun");
+    }
+}
