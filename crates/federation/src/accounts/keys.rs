@@ -1,7 +1,10 @@
 //! The keys of the accounts that came after the founding, numbered from 0 in the order of their coming. The list only
 //! grows, so a full page never changes, and no choice of keys decides what goes where.
 
-use std::sync::{Arc, LazyLock, OnceLock};
+use std::{
+    sync::{Arc, LazyLock, Mutex, OnceLock},
+    thread,
+};
 
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -15,10 +18,18 @@ use crate::{
 static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::new);
 
 /// A new table is filled with this many hints for neighbouring buckets at a time. One by one, each would miss the cache.
-const BATCH: usize = 4_096;
+const BATCH: usize = 1_024;
+/// So many buckets are neighbours, and there are as many such groups.
+const GROUP: usize = 1 << u8::BITS;
+/// A starting node waits for the table, so up to this many threads fill it. No answer depends on the order in a bucket.
+const INDEXERS: usize = 8;
+/// Fewer are not worth a thread.
+const MIN_PAGES_PER_INDEXER: usize = 2;
 
 /// One more byte of a key's hash, and then its number.
 type Hint = [u8; 5];
+/// Consecutive keys, after the number of the first.
+type Run<'a> = (u32, &'a [[u8; 32]]);
 /// A hash table whose buckets are copied on write. It points into the pages, and so holds no key a second time.
 type Buckets = OrdMap<u16, Arc<Vec<Hint>>>;
 
@@ -91,29 +102,53 @@ impl Keys {
 
     /// Counts first, so that no bucket has room to spare.
     fn index(&self) -> Buckets {
-        let hints = || {
-            let paged = self.pages().flat_map(|page| page.bytes().as_chunks().0);
-            let keys = paged.chain(self.newest.iter().map(|key| &key.0));
-            keys.enumerate().map(|(number, key)| hint(key, number as u32))
-        };
-        let mut sizes = vec![0_u32; 1 << u16::BITS];
-        hints().for_each(|(bucket, _)| sizes[usize::from(bucket)] += 1);
-        let mut buckets: Vec<_> = sizes.into_iter().map(|size| Vec::with_capacity(size as usize)).collect();
-        let mut file = |batch: &mut Vec<(u16, Hint)>| {
-            batch.drain(..).for_each(|(bucket, hint)| buckets[usize::from(bucket)].push(hint));
-        };
-        let mut batches = vec![Vec::new(); 1 << u8::BITS];
-        hints().for_each(|(bucket, hint)| {
-            let batch = &mut batches[usize::from(bucket >> u8::BITS)];
-            batch.push((bucket, hint));
-            if batch.len() == BATCH {
-                file(batch);
-            }
+        let newest = Vec::from_iter(self.newest.iter().map(|key| key.0));
+        let paged = self.pages().map(|page| page.bytes().as_chunks().0);
+        let runs: Vec<Run> = (0..).step_by(SLOTS).zip(paged.chain([&newest[..]])).collect();
+        let counts = in_parts(&runs, |part| {
+            let mut counts = vec![0_u32; GROUP * GROUP];
+            hints(part).for_each(|(bucket, _)| counts[usize::from(bucket)] += 1);
+            counts
         });
-        batches.iter_mut().for_each(file);
+        let empty = |bucket: usize| Vec::with_capacity(counts.iter().map(|it| it[bucket] as usize).sum());
+        let group = |number| Mutex::new(Vec::from_iter((number * GROUP..).take(GROUP).map(empty)));
+        let groups = Vec::from_iter((0..GROUP).map(group));
+        in_parts(&runs, |part| file(part, &groups));
+        let buckets = groups.into_iter().flat_map(|group| group.into_inner().expect("filing never panics"));
         let used = (0..=u16::MAX).zip(buckets).filter(|(_, hints)| !hints.is_empty());
         used.map(|(bucket, hints)| (bucket, Arc::new(hints))).collect()
     }
+}
+
+/// Shares the runs out. The calling thread takes the first part, so a short list needs no other.
+fn in_parts<T: Send>(runs: &[Run], work: impl Fn(&[Run]) -> T + Sync) -> Vec<T> {
+    let mut parts = runs.chunks(runs.len().div_ceil(INDEXERS).max(MIN_PAGES_PER_INDEXER));
+    let own = parts.next().unwrap_or_default();
+    thread::scope(|scope| {
+        let others: Vec<_> = parts.map(|part| scope.spawn(|| work(part))).collect();
+        let theirs = others.into_iter().map(|other| other.join().expect("indexing never panics"));
+        [work(own)].into_iter().chain(theirs).collect()
+    })
+}
+
+fn file(runs: &[Run], groups: &[Mutex<Vec<Vec<Hint>>>]) {
+    let flush = |group: usize, batch: &mut Vec<(u16, Hint)>| {
+        let mut buckets = groups[group].lock().expect("filing never panics");
+        batch.drain(..).for_each(|(bucket, hint)| buckets[usize::from(bucket) % GROUP].push(hint));
+    };
+    let mut batches = vec![Vec::new(); GROUP];
+    hints(runs).for_each(|(bucket, hint)| {
+        let group = usize::from(bucket) / GROUP;
+        batches[group].push((bucket, hint));
+        if batches[group].len() == BATCH {
+            flush(group, &mut batches[group]);
+        }
+    });
+    batches.iter_mut().enumerate().for_each(|(group, batch)| flush(group, batch));
+}
+
+fn hints(runs: &[Run]) -> impl Iterator<Item = (u16, Hint)> {
+    runs.iter().flat_map(|(first, keys)| keys.iter().zip(*first..).map(|(key, number)| hint(key, number)))
 }
 
 /// A key's bucket, and what that holds for it.

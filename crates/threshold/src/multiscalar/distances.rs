@@ -2,7 +2,13 @@
 //!
 //! The table depends on nothing but the curve, so a process has one, which grows when a search needs more of it.
 
-use std::sync::RwLock;
+use std::{
+    sync::{
+        RwLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
 
 use eightfold::affine::{Field, Finite};
 
@@ -11,6 +17,10 @@ use crate::curve::Point;
 
 /// So many sums, and as many differences, share one inversion.
 const ROW: u32 = 512;
+/// A signer is not ready until it has the table, so a large one is built by up to this many threads.
+const BUILDERS: usize = 8;
+/// About 0.1 s of work. Less is not worth a thread.
+const MIN_ROWS_PER_BUILDER: usize = 1_024;
 
 static MULTIPLES: RwLock<Multiples> = RwLock::new(Multiples { slots: Vec::new(), last: 0 });
 
@@ -20,7 +30,7 @@ type Tag = u32;
 /// A hash table with linear probing. It is our own since tags repeat, and need no hashing.
 struct Multiples {
     /// The tag of m·G in the high half and m in the low half, or 0. Their number is a power of two.
-    slots: Vec<u64>,
+    slots: Vec<AtomicU64>,
     /// It holds every m from 1 to this.
     last: u32,
 }
@@ -51,42 +61,57 @@ impl Multiples {
     fn extend_to(&mut self, max: u32) {
         let size = ((max + 2 * ROW) as usize * 4 / 3).next_power_of_two();
         if size > self.slots.len() {
-            let old = std::mem::replace(&mut self.slots, vec![0; size]);
-            old.into_iter()
-                .filter(|slot| *slot != 0)
-                .for_each(|it| self.insert((it >> 32) as Tag, it as u32));
+            let old = std::mem::take(&mut self.slots);
+            self.slots.resize_with(size, AtomicU64::default);
+            let used = old.into_iter().map(AtomicU64::into_inner).filter(|slot| *slot != 0);
+            used.for_each(|it| self.insert((it >> 32) as Tag, it as u32));
         }
         let row = multiples(&Vec::from_iter(1..=ROW));
         if self.last == 0 {
             row.iter().zip(1..).for_each(|(multiple, m)| self.insert(tag(multiple.x), m));
             self.last = ROW;
         }
-        while self.last < max {
-            let middle = self.last + ROW + 1;
-            let centre = multiples(&[middle])[0];
-            self.insert(tag(centre.x), middle);
-            for (tags, by) in sums_and_differences(centre, &row).into_iter().zip(1..) {
-                let [sum, difference] = tags.expect("the centre lies beyond the row");
-                self.insert(sum, middle + by);
-                self.insert(difference, middle - by);
+        let middles = Vec::from_iter((self.last + ROW + 1..=max + ROW).step_by(2 * ROW as usize + 1));
+        thread::scope(|scope| {
+            for part in middles.chunks(middles.len().div_ceil(BUILDERS).max(MIN_ROWS_PER_BUILDER)) {
+                scope.spawn(|| self.insert_around(part, &row));
             }
-            self.last = middle + ROW;
+        });
+        self.last = middles.last().map_or(self.last, |middle| middle + ROW);
+    }
+
+    /// Inserts every multiple that is at most a row away from one of these.
+    fn insert_around(&self, middles: &[u32], row: &[Finite]) {
+        for (&middle, centre) in middles.iter().zip(multiples(middles)) {
+            let mut entries = vec![(tag(centre.x), middle)];
+            for (tags, by) in sums_and_differences(centre, row).into_iter().zip(1..) {
+                let [sum, difference] = tags.expect("the centre lies beyond the row");
+                entries.extend([(sum, middle + by), (difference, middle - by)]);
+            }
+            // Each insertion would wait for its own cache miss. Plain reads overlap theirs.
+            for slot in entries.iter().filter_map(|(tag, _)| self.slots_for(*tag).next()) {
+                std::hint::black_box(slot.load(Relaxed));
+            }
+            entries.into_iter().for_each(|(tag, m)| self.insert(tag, m));
         }
     }
 
     /// Where a tag's entries are, up to the first empty slot.
-    fn places(&self, tag: Tag) -> impl Iterator<Item = usize> + use<> {
+    fn slots_for(&self, tag: Tag) -> impl Iterator<Item = &AtomicU64> {
         let mask = self.slots.len() - 1;
-        (tag as usize & mask..).map(move |place| place & mask)
+        (tag as usize & mask..).map(move |place| &self.slots[place & mask])
     }
 
-    fn insert(&mut self, tag: Tag, m: u32) {
-        let place = self.places(tag).find(|place| self.slots[*place] == 0).expect("a quarter is empty");
-        self.slots[place] = u64::from(tag) << 32 | u64::from(m);
+    fn insert(&self, tag: Tag, m: u32) {
+        let entry = u64::from(tag) << 32 | u64::from(m);
+        let mut empty = self.slots_for(tag).filter(|slot| slot.load(Relaxed) == 0);
+        empty
+            .find(|slot| slot.compare_exchange(0, entry, Relaxed, Relaxed).is_ok())
+            .expect("a quarter is empty");
     }
 
     fn with_tag(&self, tag: Tag) -> impl Iterator<Item = u32> {
-        let run = self.places(tag).map(|place| self.slots[place]).take_while(|slot| *slot != 0);
+        let run = self.slots_for(tag).map(|slot| slot.load(Relaxed)).take_while(|slot| *slot != 0);
         run.filter(move |slot| (slot >> 32) as Tag == tag).map(|slot| slot as u32)
     }
 }

@@ -80,6 +80,16 @@ fn the_same_nonces_and_message_give_another_nonce_point_at_another_offset() {
     assert!(first == again && first != second);
 }
 
+/// Several threads build a table of this size. Each row of it has 1,025 multiples, so none can be missing unseen.
+#[test]
+fn a_search_among_millions_finds_offsets_all_over_its_range() {
+    let key = Secret::generate(&mut ChaCha20Rng::seed_from_u64(2)).public();
+    let offsets = Vec::from_iter((1..=5_000_000).step_by(331).chain([5_000_000]));
+    let sought = Vec::from_iter(offsets.iter().map(|it| reference(key, i64::from(*it)).serialize()));
+    let found = find_offsets(&[key.serialize()], 5_000_000, &sought);
+    assert!(offsets.into_iter().map(|offset: u32| Some((0, offset))).eq(found));
+}
+
 /// The bounds go up and down, so the table grows several times, and is also larger than a search needs.
 #[test]
 fn a_search_finds_exactly_the_offsets_from_1_to_its_bound() {

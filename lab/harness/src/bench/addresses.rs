@@ -5,7 +5,7 @@ use std::time::Instant;
 use anyhow::{Result, ensure};
 use bitcoin::{Amount, Block, Network, Transaction, TxOut, absolute::LockTime, transaction::Version};
 use clap::value_parser;
-use cpu_time::ThreadTime;
+use cpu_time::ProcessTime;
 use federation::{
     AddressNumber, Height, Key, KeyId,
     settlement::{Memo, Watchlist, scan},
@@ -34,7 +34,7 @@ pub struct Plan {
     pub outputs: u32,
 }
 
-/// How long something took on one thread, in seconds.
+/// How long something took, in seconds.
 #[derive(Clone, Copy, Debug, Serialize)]
 #[allow(missing_docs, reason = "the names say it")]
 pub struct Took {
@@ -68,7 +68,7 @@ pub fn run(plan: &Plan) -> Result<Report> {
     let ours: Vec<Key> = paid.iter().map(|&(key, number)| key_at(&keys[key], number.into())).collect();
     let timed = |outputs: &[Key], addresses| {
         let (block, watched) = (paying(outputs), Watchlist { keys: keys.clone(), addresses });
-        let (cpu, wall) = (ThreadTime::now(), Instant::now());
+        let (cpu, wall) = (ProcessTime::now(), Instant::now());
         let (_, chunks) = scan(&block, Height(1), &watched);
         let [cpu_s, wall_s] = [cpu.elapsed(), wall.elapsed()].map(|it| it.as_millis() as f64 / 1e3);
         (
