@@ -11,6 +11,9 @@ const GAUGES: &[Metric] = &[
     ("signer_chain_height", "The tip of the signer's own ledger node.", |s| {
         s.chain_height.unwrap_or_default().0
     }),
+    ("signer_scanned_height", "The last ledger block that it has scanned for deposits.", |s| {
+        s.scanned_height.unwrap_or_default().0
+    }),
     ("signer_serving", "1 while an unretired epoch or the running ceremony needs it.", |s| s.serving.into()),
     ("signer_payout_lead", "1 while it leads payouts, and no other region's lead is quicker.", |s| {
         (s.rank == Some(0) && !s.was_outrun).into()

@@ -1,6 +1,7 @@
 //! The growth benchmark: what a long past costs. One federation gets millions of later depositors, many rotations and
-//! a flood of dust. It then takes snapshots, restarts a signer and wipes it, all under load.
+//! a flood of dust. It then takes snapshots, restarts a signer, wipes it and scans full ledger blocks, all under load.
 
+mod full_blocks;
 mod past;
 
 use std::{collections::HashSet, path::Path, time::Duration};
@@ -49,6 +50,9 @@ pub struct Plan {
     /// How many snapshots are taken under that load.
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=100))]
     pub snapshots: u16,
+    /// Full ledger blocks of strangers' taproot outputs that signers scan under that load.
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u16).range(1..=100))]
+    pub full_blocks: u16,
     /// For how long the idle log is measured.
     #[arg(long, value_name = "S", default_value_t = 120, value_parser = value_parser!(u64).range(1..=86_400))]
     pub idle_seconds: u64,
@@ -89,6 +93,12 @@ pub struct Report {
     pub snapshot_wait_max_ms: f64,
     /// The longest of the later ones, while the signer came back twice.
     pub recovery_wait_max_ms: f64,
+    /// The longest from handing the ledger a full block until every member has scanned it.
+    pub scan_max_s: f64,
+    /// The 99th percentile of the waits of withdrawals that were sent in those times.
+    pub scan_wait_p99_ms: f64,
+    /// The longest of them.
+    pub scan_wait_max_ms: f64,
     /// How promises were broken.
     pub violations: Vec<Violation>,
     /// What else is not as it should be.
@@ -202,6 +212,9 @@ async fn work(
     devnet.start(member).await?;
     devnet.await_ready(member).await?;
     report.wiped_s = wiped.elapsed().as_secs_f64();
+    let recovered_us = service::now_us();
+    say("mining full blocks".into());
+    let scans = full_blocks::have_scanned(devnet, recorder, plan.full_blocks).await?;
     load.stop().await;
 
     say("checking the promises".into());
@@ -211,6 +224,8 @@ async fn work(
         waits.split_at(waits.partition_point(|wait| wait.scheduled_us < killed_us - SNAPSHOT_LEAD_US));
     let (ms, refused) = (|wait: &Wait| wait.wait_ms, waits.iter().filter(|it| it.sequence.is_none()).count());
     let met = steady.iter().filter(|wait| windows.iter().any(|window| window.contains(&wait.scheduled_us)));
+    let (later, last) = later.split_at(later.partition_point(|wait| wait.scheduled_us < recovered_us));
+    let scanning = || last.iter().filter(|wait| scans.iter().any(|scan| scan.contains(&wait.scheduled_us)));
     let failures = [
         (refused > 0).then(|| format!("{refused} requests were refused")),
         (!block_in_place(|| end.recount())).then(|| "the books differ from a recount".into()),
@@ -225,6 +240,9 @@ async fn work(
         wait_max_ms: percentile(steady.iter().map(ms), 100),
         snapshot_wait_max_ms: percentile(met.map(ms), 100),
         recovery_wait_max_ms: percentile(later.iter().map(ms), 100),
+        scan_max_s: percentile(scans.iter().map(|scan| (scan.end - scan.start) as f64 / 1e6), 100),
+        scan_wait_p99_ms: percentile(scanning().map(ms), 99),
+        scan_wait_max_ms: percentile(scanning().map(ms), 100),
         violations: block_in_place(|| crate::check(&history)),
         failures: failures.into_iter().flatten().collect(),
         ..*report

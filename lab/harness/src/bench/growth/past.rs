@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bitcoin::TxOut;
 use federation::{
-    Amount, Height, State, Timestamp,
+    Amount, State, Timestamp,
     accounts::{Accounts, MAX_CHANGES},
 };
 use follower::{Reader, snapshots::Snapshot};
 use rand::seq::SliceRandom;
 use tokio::task::block_in_place;
 
+use super::full_blocks;
 use crate::{Depositors, Devnet, Recorder, Role, depositors::BUSY_ACCOUNTS, patiently};
 
 /// The busy accounts, and one that has all the rest of the money.
@@ -19,9 +20,6 @@ pub(super) const FOUNDERS: u64 = BUSY_ACCOUNTS + 1;
 /// The rich have half of the money. Every page has one, and is as wide as that balance needs.
 const RICH_ONE_IN: usize = 10_000;
 pub(super) const DUST: Amount = Amount::from_sat(330);
-const DUST_PER_TRANSACTION: usize = 1_000;
-/// With its share of the transaction.
-const DUST_VBYTES: usize = 44;
 
 /// Opens the depositors' accounts before any signer has run, and gives the state at position 0 that has them.
 ///
@@ -67,18 +65,13 @@ fn share_out(mut accounts: Accounts, depositors: Depositors, with_addresses: boo
 
 /// Pays the vault dust without a memo, in full blocks, and returns once all of it has settled.
 pub(super) async fn send_dust(devnet: &Devnet, recorder: &Recorder, count: usize) -> Result<()> {
-    let (state, ledger) = (recorder.state(), devnet.ledger());
+    let state = recorder.state();
     let script_pubkey = state.active().context("no key is active")?.group_key.script();
     let outputs = vec![TxOut { value: DUST, script_pubkey }; count];
-    for block in outputs.chunks((state.params().block_vbytes as usize / DUST_VBYTES).max(1)) {
-        let mut transactions = Vec::new();
-        for outputs in block.chunks(DUST_PER_TRANSACTION) {
-            transactions.push(ledger.pay(outputs, false).await?);
-        }
-        ledger.client().generate_block(&ledger::sim::nobody(), &transactions).await?;
+    for block in outputs.chunks(full_blocks::capacity(&state)) {
+        let tip = full_blocks::mine(devnet, &full_blocks::paying(devnet, block).await?).await?;
         // Blocks come one at a time, as Bitcoin's do.
-        let tip = Height(ledger.client().get_blockchain_info().await?.blocks.into());
-        ledger.mine(state.params().confirmation_depth as u32).await?;
+        devnet.ledger().mine(state.params().confirmation_depth as u32).await?;
         recorder.wait_for("the dust to settle", |state| state.settled_height() >= tip).await?;
     }
     Ok(())
