@@ -1,11 +1,17 @@
 //! `custody bulletin`, `gateway` and `signer`: each runs one node, until SIGINT or SIGTERM.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 use tokio::runtime::Runtime;
 
 use crate::runtime::block_on;
+
+const RETURN_MEMORY_EVERY: Duration = Duration::from_secs(1);
 
 /// What every node is started with.
 #[derive(clap::Args)]
@@ -19,7 +25,17 @@ pub struct Args {
 pub fn run(Args { config }: Args, node: fn(&Path) -> Result<()>) -> Result<()> {
     service::harden();
     service::logging::init();
+    thread::Builder::new().name("memory".into()).spawn(return_free_memory)?;
     node(&config).map_err(|error| crate::release::hand_over(crate::release::take_a_cut(error), &[]))
+}
+
+/// By itself the allocator gives long-unused memory back only when much more is freed. So a quiet node would keep all that its
+/// last burst of work took.
+fn return_free_memory() {
+    loop {
+        thread::sleep(RETURN_MEMORY_EVERY);
+        mimalloc::collect(false);
+    }
 }
 
 /// The replica has threads of its own. This runtime serves its follower, its probes and its snapshots.

@@ -81,6 +81,8 @@ pub struct Report {
     pub idle_log_mb_per_day: f64,
     /// By how much the dust has grown the median signer.
     pub dust_rss_mib: f64,
+    /// How much of that is left once the gateway has listed the dust.
+    pub dust_kept_mib: f64,
     /// A signer's snapshots and their pages.
     pub snapshots_disk_mib: f64,
     /// Withdrawals that were sent before the restart. The waits are theirs.
@@ -126,6 +128,7 @@ pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(Str
         recorder.await_bequests().await?;
         (known, report.proof_kb) = prove(devnet, &known, &recorder.state()).await?;
     }
+    say(format!("the last proof took {:.1} kB", report.proof_kb));
     let founders = Incumbent::founders(&devnet.federation().genesis);
     report.proof_from_genesis_kb = prove(devnet, &founders, &recorder.state()).await?.1;
 
@@ -144,6 +147,7 @@ pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(Str
     if listed.len() != plan.dust as usize {
         report.failures.push(format!("the gateway lists {} deposits of dust", listed.len()));
     }
+    report.dust_kept_mib = memory_mib(devnet, "process_resident_memory_bytes", 50).await? - before;
 
     say("paying withdrawals".into());
     work(devnet, recorder, plan, &mut report, say).await?;

@@ -47,9 +47,9 @@ fn share_out(mut accounts: Accounts, depositors: Depositors, with_addresses: boo
     let half = accounts.balance(payer).unwrap_or_default() / 2;
     let (share, fortune) = (half / later.len() as u64, half / later.len().div_ceil(RICH_ONE_IN) as u64);
     ensure!(share > DUST, "so many depositors need more coins");
-    for (index, account) in later.iter().enumerate() {
-        let share = if index % RICH_ONE_IN == 0 { fortune } else { share };
-        accounts.debit(*payer, share);
+    let shares = (0..later.len()).map(|index| if index % RICH_ONE_IN == 0 { fortune } else { share });
+    accounts.debit(*payer, shares.clone().sum());
+    for (account, share) in later.iter().zip(shares) {
         accounts.credit(*account, share);
         if with_addresses {
             accounts.open_address(*account);
