@@ -176,6 +176,8 @@ The costs here are summaries, and most have not been measured.
 | 283 | [A storm skipped a rotation, and then mistook the committee](283-a-storm-skipped-a-rotation.md) | fixed | None. |
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | open | |
 | 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
+| 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open | |
+| 288 | [Replicas that have all lost their disks found a rival log](288-emptied-replicas-found-a-rival-log.md) | partly fixed | A stranger can make a founding wait for t signers. |
 
 ## What the fixes cost together
 
