@@ -40,9 +40,9 @@ pub struct Args {
     command: Command,
     #[command(flatten)]
     gateways: Gateways,
-    // With proofs, gateways that all lie can no longer give a false address or fate. That gain was not measured. A
-    // proof came 0.7 to 6.1 s after the acceptance. It is off because the user must supply the file. Give it whenever
-    // a gateway is not your own (journal/42-proofs-for-depositors.md).
+    // With proofs, gateways that all lie can no longer give a false address or fate. A proof came 0.7 to 6.1 s after
+    // the acceptance. It is off because the user must supply the file. Give it whenever a gateway is not your own
+    // (journal/42-proofs-for-depositors.md).
     /// The federation's genesis file. With it, a deposit address and a request's fate are believed only with a proof.
     /// Without it, they are believed only if every gateway says the same. The newest committee that has been proven is
     /// kept beside it, and no earlier one is believed again.
@@ -140,10 +140,9 @@ struct Payment {
 
 #[derive(clap::Args)]
 struct Signing {
-    // This replaces the client's ceiling, so that a withdrawal whose honest price is higher can be made. The gain was
-    // not measured. It is off because the ceiling protects the user: without one, a lying quote made a withdrawal of
-    // 1.3 BTC cost 0.45 BTC. Give it when you accept a higher price, or want a lower bound
-    // (journal/bugs/21-a-lying-quote-lifts-the-bound.md).
+    // This replaces the client's ceiling, so that a withdrawal whose honest price is higher can be made. It is off
+    // because the ceiling protects the user: without one, a lying quote made a withdrawal of 1.3 BTC cost 0.45 BTC.
+    // Give it when you accept a higher price, or want a lower bound (journal/bugs/21-a-lying-quote-lifts-the-bound.md).
     /// The highest price to pay, in satoshis. By default it is the highest bound that a gateway quotes, but no more than
     /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000. It is at least 200,000 if a gateway gives no quote.
     #[arg(long, value_name = "SAT")]

@@ -46,9 +46,9 @@ enum Command {
         /// Members needed to sign [default: the least above two thirds].
         #[arg(long, value_name = "T")]
         threshold: Option<u16>,
-        // Above the threshold, a key starts with a margin. The gain was not measured. It is off because n −
-        // `min_ready` + 1 members can then abort the ceremony: 16 of 64 did at the old default. Raise it if you
-        // prefer that risk to a key with no margin (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
+        // Above the threshold, a key starts with a margin. It is off because n − `min_ready` + 1 members can then abort
+        // the ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a key with no margin
+        // (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
         /// Members that must prove their share before the key activates [default: T].
         #[arg(long, value_name = "N")]
         min_ready: Option<u16>,
@@ -74,9 +74,9 @@ enum Command {
     Check {
         #[arg(default_value = "genesis.toml")]
         file: PathBuf,
-        // This and `--card` show that everyone has the same file, and that you are in it. The gain was not measured.
-        // They are off because only you can supply what to compare with. Give both at a founding. No journal entry
-        // covers them; see docs/operating.md.
+        // This and `--card` show that everyone has the same file, and that you are in it. They are off because only you
+        // can supply what to compare with. Give both at a founding. No journal entry covers them; see
+        // docs/operating.md.
         /// Fail unless this is its id.
         #[arg(long)]
         id: Option<Digest>,

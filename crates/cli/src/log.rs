@@ -40,9 +40,8 @@ pub enum Command {
     Archive {
         #[command(flatten)]
         common: Common,
-        // This lets an archive be complete without its oldest volumes. The gain was not measured. It is off because
-        // nothing then checks that anyone has them. Give it only if others keep them
-        // (journal/bugs/05-false-success-of-the-archive.md).
+        // This lets an archive be complete without its oldest volumes. It is off because nothing then checks that
+        // anyone has them. Give it only if others keep them (journal/bugs/05-false-success-of-the-archive.md).
         /// Leave out the volumes before this one, which others keep.
         #[arg(long, value_name = "VOLUME", default_value_t = 0)]
         from: u64,

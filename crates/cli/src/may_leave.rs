@@ -17,15 +17,15 @@ pub struct Args {
     /// A member's name or identity key, or a replica's name. For a replica whose name has passed to another, give
     /// NAME@ADDRESS, with its client address. NAME@ means the replica, if a member has that name too.
     member: String,
-    // This lets a node that is still needed stop while the others have a margin. The gain was not measured. It is off
-    // because its yes does not hold for leaving. Give it before a restart or an upgrade (docs/runbook.md;
+    // This lets a node that is still needed stop while the others have a margin. It is off because its yes does not
+    // hold for leaving. Give it before a restart or an upgrade (docs/runbook.md;
     // journal/bugs/23-margins-count-nodes-that-cannot-sign-or-vote.md).
     /// Ask about a restart or an upgrade, and not about leaving for good.
     #[arg(long)]
     briefly: bool,
-    // This lets a signer go while its operator's replica stays. The gain was not measured. It is off so that nobody
-    // takes the yes as leave to stop a replica that the log needs. Give it when you stop only the signer, as after
-    // renewing its keys (journal/04-operators-and-keys.md).
+    // This lets a signer go while its operator's replica stays. It is off so that nobody takes the yes as leave to stop
+    // a replica that the log needs. Give it when you stop only the signer, as after renewing its keys
+    // (journal/04-operators-and-keys.md).
     /// Ask about the member's signer, and not about a replica that its operator also runs.
     #[arg(long)]
     signer_only: bool,

@@ -44,9 +44,8 @@ pub(crate) struct Source {
     /// The federation's genesis file.
     #[arg(long, value_name = "FILE", global = true, default_value = "genesis.toml")]
     genesis: PathBuf,
-    // This saves replaying the whole log. The gain was not measured. It is off because it needs a node's
-    // configuration. Give it once the log has grown: at a minute old, `motion show` took only 0.2 s without it
-    // (journal/04-operators-and-keys.md).
+    // This saves replaying the whole log. It is off because it needs a node's configuration. Give it once the log has
+    // grown: at a minute old, `motion show` took only 0.2 s without it (journal/04-operators-and-keys.md).
     /// Read the log as this node does, from a snapshot if it may, instead of from the genesis file on.
     #[arg(long, value_name = "FILE", global = true, conflicts_with = "genesis")]
     config: Option<PathBuf>,
@@ -64,9 +63,8 @@ impl Source {
 // What some motions are checked against, beside the log.
 #[derive(clap::Args)]
 pub(crate) struct Evidence {
-    // This lets the check see whether a deposit is really gone. The gain was not measured. It is off because it
-    // needs a ledger node, and only `abandon` and `resume` use it. Give it for every such motion
-    // (journal/bugs/28-small-wrong-answers.md).
+    // This lets the check see whether a deposit is really gone. It is off because it needs a ledger node, and only
+    // `abandon` and `resume` use it. Give it for every such motion (journal/bugs/28-small-wrong-answers.md).
     /// Your ledger node. To abandon a deposit, it must not have that deposit. To resume, it must have that block.
     #[arg(long, value_name = "URL", env = "CUSTODY_LEDGER", hide_env_values = true)]
     ledger: Option<String>,
@@ -125,9 +123,9 @@ enum Command {
     /// On the cold machine: show all that a motion says, and sign it. This uses no network.
     Approve {
         motion: PathBuf,
-        // This replaces the question with a comparison, so that only the motion that you reviewed is signed. The gain
-        // was not measured. It is off because the id must come from a machine of your own. Give it whenever you have
-        // run `show` there (journal/04-operators-and-keys.md).
+        // This replaces the question with a comparison, so that only the motion that you reviewed is signed. It is off
+        // because the id must come from a machine of your own. Give it whenever you have run `show` there
+        // (journal/04-operators-and-keys.md).
         /// The motion's id, as `show` printed it on a machine of yours. Without it, you are asked to confirm.
         #[arg(long)]
         id: Option<Digest>,
@@ -227,9 +225,9 @@ struct NewCommittee {
     /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
     #[arg(long, value_name = "T")]
     threshold: Option<u16>,
-    // Above the threshold, a key starts with a margin. The gain was not measured. It is off because n − `min_ready` +
-    // 1 members can then abort the ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a
-    // key with no margin (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
+    // Above the threshold, a key starts with a margin. It is off because n − `min_ready` + 1 members can then abort the
+    // ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a key with no margin
+    // (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
     /// Members that must prove their share before the key activates [default: the threshold].
     #[arg(long, value_name = "N")]
     min_ready: Option<u16>,

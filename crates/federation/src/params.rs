@@ -151,10 +151,10 @@ impl Default for Params {
             fee_cover_percent: 0,
             // A floor keeps part of the reserve from sweeps, for payouts whose fees rise. It has no use with play money.
             reserve_floor: Amount::ZERO,
-            // A limit buys operators time to pause in an emergency. The gain was not measured. It is off because the
-            // sum is the founders' choice, which `genesis assemble` demands off regtest. Its price is that one owner
-            // of many accounts can use it up. With real coins, set it to what you could bear to lose before a pause,
-            // and to at least twice your busiest day (journal/41-the-brake.md, docs/operating.md).
+            // A limit buys operators time to pause in an emergency. It is off because the sum is the founders' choice,
+            // which `genesis assemble` demands off regtest. Its price is that one owner of many accounts can use it up.
+            // With real coins, set it to what you could bear to lose before a pause, and to at least twice your busiest
+            // day (journal/41-the-brake.md, docs/operating.md).
             outflow_limit: Amount::ZERO,
             outflow_window_s: DAY_MS / 1_000,
             min_fee_rate: FeeRate::per_vb(1),

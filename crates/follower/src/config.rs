@@ -16,8 +16,8 @@ pub struct Config {
     /// The genesis file. The opening balances lie beside it.
     pub genesis: PathBuf,
     // Reaches a replica that has moved, with no amendment. It is empty because the volume's addresses are normally
-    // right. Set it when one has changed and the log cannot carry a vote. The gain was not measured. No journal entry
-    // covers it; see docs/runbook.md.
+    // right. Set it when one has changed and the log cannot carry a vote. No journal entry covers it; see
+    // docs/runbook.md.
     /// Client addresses where this node must use others than a card lists. `NAME` means the first card with that name,
     /// and `NAME@VOLUME` its card in that volume.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

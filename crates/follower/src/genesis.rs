@@ -23,8 +23,8 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 /// An empty file in a data folder has this name, followed by the federation's id.
 const MARK: &str = "federation-";
 // A mirror lets a node that was away find today's replicas, and keeps former ones from passing the past off as the
-// present. The gain was not measured. There is none by default, since the genesis file cannot know later addresses.
-// List some once an amendment has replaced replicas (journal/36-volumes.md, journal/bugs/47-former-replicas-keys.md).
+// present. There is none by default, since the genesis file cannot know later addresses. List some once an amendment
+// has replaced replicas (journal/36-volumes.md, journal/bugs/47-former-replicas-keys.md).
 /// Beside the genesis file, this one may list some of today's replicas, for when those that a node knew are gone.
 /// They are not trusted.
 pub const MIRRORS: &str = "mirrors.txt";

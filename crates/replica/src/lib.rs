@@ -72,15 +72,15 @@ pub struct Config {
     #[serde(default)]
     pub timing: Preset,
     // Reaches a replica that has moved, with no amendment. It is empty because the volume's addresses are normally
-    // right. Set it when one has changed and the log cannot carry a vote. The gain was not measured. No journal entry
-    // covers it; see docs/runbook.md.
+    // right. Set it when one has changed and the log cannot carry a vote. No journal entry covers it; see
+    // docs/runbook.md.
     /// Peer addresses where this node must use others than a card lists. `NAME` means the first card with that name,
     /// and `NAME@VOLUME` its card in that volume.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<String, String>,
     // It is empty because only the operator knows these addresses. List every gateway, and any replica behind NAT. By
-    // arithmetic, 128 addresses can keep out a gateway that is not listed (SECURITY.md). The gain was not measured.
-    // See journal/bugs/40-what-a-stranger-can-make-a-node-hold.md.
+    // arithmetic, 128 addresses can keep out a gateway that is not listed (SECURITY.md). See
+    // journal/bugs/40-what-a-stranger-can-make-a-node-hold.md.
     /// Where gateways call from, and members whose cards name other addresses. Strangers cannot keep these out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub known_clients: Vec<IpAddr>,

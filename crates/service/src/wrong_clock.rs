@@ -2,8 +2,8 @@
 
 use std::{fs::File, os::unix::fs::FileExt, sync::LazyLock};
 
-// Fault tests set it to show what a wrong clock does to one node. The gain was not measured. Unset, the clock is
-// true, and a production build has no such hook (journal/32-production-and-the-lab.md).
+// Fault tests set it to show what a wrong clock does to one node. Unset, the clock is true, and a production build has
+// no such hook (journal/32-production-and-the-lab.md).
 /// This environment variable names a file whose first 8 bytes (little-endian, signed) say by how many milliseconds
 /// the process's clock is wrong. It is read at each look, so the clock can jump.
 pub const CLOCK_ERROR_FILE: &str = "CUSTODY_TEST_CLOCK_ERROR_FILE";

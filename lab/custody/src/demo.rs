@@ -19,8 +19,8 @@ const RATE: f64 = 20.0;
 
 #[derive(clap::Args)]
 pub struct Args {
-    // It is off so that the demo ends by itself. Turn it on to look at the dashboard. The gain was not measured. No
-    // journal entry covers it; see docs/testing.md.
+    // It is off so that the demo ends by itself. Turn it on to look at the dashboard. No journal entry covers it; see
+    // docs/testing.md.
     /// Go on paying withdrawals after the audit, until Ctrl-C.
     #[arg(long)]
     keep: bool,

@@ -34,7 +34,7 @@ struct NewDevnet {
     #[command(flatten)]
     options: Options,
     // It is off because loopback needs no such budget. Give it for a devnet on real links, so that the log does not
-    // outrun them. The gain of this flag was not measured apart; journal/14-log-flow-control.md has the budget's.
+    // outrun them. journal/14-log-flow-control.md has the budget's gain.
     /// Suit the log's budget to links of this many Mbit/s, as `genesis assemble` does. It caps no link.
     #[arg(long, value_name = "N")]
     link_mbit: Option<u32>,
@@ -79,8 +79,7 @@ enum Command {
         #[arg(long, value_name = "T")]
         threshold: Option<u16>,
         // As for `motion new`: above the threshold a key starts with a margin, but fewer members can abort its
-        // ceremony, so it is off. Raise it to test that. The gain was not measured. See
-        // journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md.
+        // ceremony, so it is off. Raise it to test that. See journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md.
         /// Members that must prove their share [default: the threshold].
         #[arg(long, value_name = "N")]
         min_ready: Option<u16>,

@@ -37,9 +37,8 @@ fn a_genesis_file_or_a_snapshot_of_other_rules_is_refused() {
 fn the_recorded_logs_give_the_recorded_states() {
     let path = format!("{}/tests/rules-{RULES}.recording", env!("CARGO_MANIFEST_DIR"));
     let played = play_every_history();
-    // This is off because a new recording accepts any change of the rules. Set it only after changing tests, or a
-    // rule on purpose, as CONTRIBUTING.md says. It spares editing the file, and that gain was not measured
-    // (journal/34-pinning-the-rules.md).
+    // This is off because a new recording accepts any change of the rules. Set it only after changing tests, or a rule
+    // on purpose, as CONTRIBUTING.md says. It spares editing the file (journal/34-pinning-the-rules.md).
     if env::var_os("RECORD_RULES").is_some() {
         fs::write(&path, played.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
     }

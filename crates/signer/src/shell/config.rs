@@ -21,16 +21,15 @@ pub struct Config {
     /// This member's own ledger node, as `http://user:password@host:port`.
     pub ledger: String,
     // It is empty because the cards' endpoints can normally be dialled. Set it for a member that this signer reaches
-    // only through a tunnel or a proxy. The gain was not measured. No journal entry covers it; `custody config new
-    // signer` writes an example.
+    // only through a tunnel or a proxy. No journal entry covers it; `custody config new signer` writes an example.
     /// Addresses to dial instead of the endpoints on other members' cards, by endpoint: for tunnels and proxies.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub endpoints: BTreeMap<String, String>,
     /// The genesis file, and how to reach the log.
     pub follower: follower::Config,
-    // Its lies, exports and traces let a fault test check the promises against liars. The gain was not measured. Each
-    // is off unless the table names it, since they break this member's duties or give its share away. Set them only
-    // in tests (journal/28-fault-tests.md).
+    // Its lies, exports and traces let a fault test check the promises against liars. Each is off unless the table
+    // names it, since they break this member's duties or give its share away. Set them only in tests
+    // (journal/28-fault-tests.md).
     /// How to lie. A normal build does not know this table, and refuses a file that has it.
     #[cfg(feature = "misbehave")]
     pub misbehave: Option<crate::misbehave::Config>,

@@ -45,9 +45,8 @@ pub struct Machine {
 impl Machine {
     /// It has the binary that `$CUSTODY_PRODUCTION` names, as in CI, or else the lab's.
     pub fn new(folder: PathBuf) -> Self {
-        // With this set, the guides are tested on the binary that operators run. The gain was not measured. It is off
-        // because that binary needs a build of its own. Set it after `cargo production`
-        // (journal/32-production-and-the-lab.md).
+        // With this set, the guides are tested on the binary that operators run. It is off because that binary needs a
+        // build of its own. Set it after `cargo production` (journal/32-production-and-the-lab.md).
         let production = std::env::var_os("CUSTODY_PRODUCTION");
         Self::with(folder, Path::new(&production.unwrap_or(LAB_BINARY.into())))
     }

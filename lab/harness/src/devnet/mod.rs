@@ -47,8 +47,8 @@ use self::{
 };
 use crate::Depositors;
 
-// Set it to read the logs of a test that fails. It is off so that tests leave no folders behind. The gain was not
-// measured. No journal entry covers it; see docs/testing.md.
+// Set it to read the logs of a test that fails. It is off so that tests leave no folders behind. No journal entry
+// covers it; see docs/testing.md.
 /// If this variable is set, temporary devnets leave their folders, with the nodes' logs.
 const KEEP: &str = "CUSTODY_KEEP_DEVNET";
 

@@ -19,8 +19,8 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System, UpdateKind};
 
 use super::{Devnet, Manifest, Node, signals::signal_all};
 
-// Set it after a change to the arithmetic, to show that nodes of all three kinds work together. The gain was not
-// measured. It is off, and no reason for that is recorded. See journal/02-curve-arithmetic.md.
+// Set it after a change to the arithmetic, to show that nodes of all three kinds work together. It is off, and no
+// reason for that is recorded. See journal/02-curve-arithmetic.md.
 /// If this variable is set, nodes differ in their curve arithmetic, as if their processors and operators did.
 const MIX_ARITHMETIC: &str = "CUSTODY_MIX_ARITHMETIC";
 

@@ -34,9 +34,8 @@ struct Node {
 #[tokio::test]
 async fn the_node_answers_as_the_federation_expects() {
     let stand_in = Served::start();
-    // REGTEST_URL holds a real Bitcoin Core to the same test. It is off because that needs a regtest `bitcoind`; set
-    // it if you have one. The gain was not measured, since nothing has run against Core's daemon
-    // (journal/25-stand-in-ledger.md).
+    // REGTEST_URL holds a real Bitcoin Core to the same test. It is off because that needs a regtest `bitcoind`; set it
+    // if you have one. Nothing has run against Core's daemon (journal/25-stand-in-ledger.md).
     let url = std::env::var("REGTEST_URL").unwrap_or(stand_in.config.url("test"));
     let mut node = Node::funded(Client::new(&url).unwrap().with_timeout(Duration::from_secs(120))).await;
     node.blocks_are_linked_and_can_be_waited_for().await;
