@@ -79,18 +79,18 @@ pub fn outputs(withdrawal: &Withdrawal) -> Option<String> {
     Some(format!("{earlier}{txid}:{vout}"))
 }
 
-/// Any error may quote a URL that was given in the wrong place. A password may have any character, so all between
-/// `://` and the last `@` goes, unless it is the example that messages give.
+/// Any error may quote a URL that was given in the wrong place. A password may hold anything, even another URL, so all
+/// between the first `://` and the last `@` goes. The examples that messages give do not count.
 pub fn without_logins(error: &anyhow::Error) -> String {
-    let text = format!("{error:#}");
-    let mut parts = text.split("://");
-    let start = parts.next().unwrap_or_default().to_owned();
-    parts.fold(start, |text, part| match part.rsplit_once('@') {
-        Some((login, rest)) if !matches!(login, "user:password" | "name:password") => {
-            format!("{text}://***@{rest}")
-        }
-        _ => format!("{text}://{part}"),
-    })
+    const EXAMPLES: [&str; 2] = ["://user:password", "://name:password"];
+    let mut text = format!("{error:#}");
+    let ends_login = |&at: &usize| !EXAMPLES.iter().any(|example| text[..at].ends_with(example));
+    if let Some(end) = text.rmatch_indices('@').map(|(at, _)| at).find(ends_login)
+        && let Some(scheme) = text[..end].find("://")
+    {
+        text.replace_range(scheme..end, "://***");
+    }
+    text
 }
 
 /// An account that money is about to be paid to. Half of all typos in hex are also keys, so hex has to be asked for.
@@ -120,7 +120,11 @@ mod tests {
         let shown = |text: &'static str| without_logins(&anyhow::anyhow!(text));
         let example = "expected http://host:port or https://name:password@host";
         assert_eq!(shown(example), example);
-        assert_eq!(shown("http://a:b @/c@one, https://token@two"), "http://***@one, https://***@two");
+        assert_eq!(shown("http://a:b @/c@one, https://token@two"), "http://***@two");
+        assert_eq!(
+            shown("http://a:b://c@one is not http://user:password@host"),
+            "http://***@one is not http://user:password@host"
+        );
     }
 
     #[test]
