@@ -1,6 +1,6 @@
 # 72. A hundred signers on one host
 
-The patch that this entry ends with has since gone in. Entry 80 has its runs.
+The patch that this entry ends with has since gone in. [Entry 97](97-the-last-series.md) has its runs.
 
 ## The problem
 
