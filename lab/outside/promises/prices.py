@@ -46,7 +46,8 @@ def check(facts):
         pieces = (max(max(vault(at), amount) // params.pool_coins, MIN_PIECE) for at in (position - 1, position))
         least, most = sorted(amount * PIECE_VBYTES // piece for piece in pieces)
         shares = (min(fee_at(rate, vbytes), amount // 20) for vbytes in range(least, most + 1))
-        return fee in (min(amount, cover(params, own + share)) for share in shares)
+        limit = min(amount, max(cover(params, own), amount - 330))
+        return fee in (min(limit, cover(params, own + share)) for share in shares)
 
     for request, paid in zip(facts.accepted, facts.payments):
         told = {answer["body"].get("fee") for answer in facts.decisions[request["number"]]}

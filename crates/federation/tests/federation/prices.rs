@@ -125,9 +125,8 @@ fn no_deposit_that_is_credited_is_used_up_by_its_input() {
 }
 
 #[test]
-#[should_panic(expected = "its fee took all of it")]
-fn known_bug_284_no_deposit_that_is_credited_is_used_up_in_a_vault_of_small_pieces() {
-    assert!(fee_of_the_least_deposit(Params::default().pool_coins) < 43_830, "its fee took all of it");
+fn no_deposit_that_is_credited_is_used_up_in_a_vault_of_small_pieces() {
+    assert_eq!(fee_of_the_least_deposit(Params::default().pool_coins), 43_830 - 330);
 }
 
 /// At the highest cover and rate that the ranges allow.
