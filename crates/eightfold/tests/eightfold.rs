@@ -41,6 +41,17 @@ fn awkward_secrets_times_the_generator_and_other_points() {
     assert_eq!(*processor.run(Job::SecretTimes(&terms)), expected);
 }
 
+/// Counts up to 70 end at every slot of a vector and of a block. So many secrets also meet every entry of the table.
+#[test]
+fn awkward_secrets_times_the_generator_by_affine_additions() {
+    let k: Vec<_> = awkward().into_iter().filter(|k| *k != Scalar::ZERO).collect();
+    let expected: Vec<_> = k.iter().map(|k| point(*k)).collect();
+    for count in (0..70).chain([k.len()]) {
+        let Some(points) = affine::secrets_times_generator(&Vec::from_iter(&k[..count])) else { return };
+        assert_eq!(*points, expected[..count]);
+    }
+}
+
 #[test]
 fn sums_that_double_cancel_or_hold_infinity() {
     let Some(processor) = Processor::detect() else { return };

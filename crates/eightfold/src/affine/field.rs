@@ -8,7 +8,7 @@ use k256::elliptic_curve::{hazmat::FieldArithmetic, subtle::CtOption};
 
 use super::{plain, steps};
 
-type LibraryField = <Secp256k1 as FieldArithmetic>::FieldElement;
+pub(super) type LibraryField = <Secp256k1 as FieldArithmetic>::FieldElement;
 
 /// 2^256 − p, which is what a carry out of the last word is worth.
 pub(super) const FOLD: u64 = 0x1_0000_03d1;
@@ -44,6 +44,13 @@ impl Field {
     pub fn is_zero_vartime(self) -> bool {
         const LOWEST_OF_P: u64 = FOLD.wrapping_neg();
         matches!(self.0, [0, 0, 0, 0] | [LOWEST_OF_P, u64::MAX, u64::MAX, u64::MAX])
+    }
+
+    /// A quick test that all equal numbers pass, and hardly any others. The two forms of one have opposite third words.
+    #[inline]
+    #[cfg(target_arch = "x86_64")]
+    pub(super) fn may_equal_vartime(&self, other: &Self) -> bool {
+        matches!(self.0[2] ^ other.0[2], 0 | u64::MAX)
     }
 
     /// The inverse, by `k256`, and zero for zero.
@@ -83,45 +90,5 @@ impl Neg for Field {
     #[inline(always)]
     fn neg(self) -> Self {
         Self::ZERO - self
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn by_library(number: Field) -> LibraryField {
-        let base = LibraryField::from(1u64 << 32).square();
-        number
-            .0
-            .iter()
-            .rev()
-            .fold(LibraryField::ZERO, |sum, word| sum * base + LibraryField::from(*word))
-            .normalize()
-    }
-
-    /// Random numbers never reach the last carries, or the second form of a number.
-    #[test]
-    fn extreme_words_give_what_k256_does() {
-        let p = FOLD.wrapping_neg();
-        // The square of −2^32 needs the very last carry of a product.
-        let lowest =
-            [0, 1, 2, FOLD - 1, FOLD, FOLD + 1, 1 << 63, p - FOLD, p - (1 << 32), p - 1, p, p + 1, u64::MAX];
-        let higher = |choice: usize| [0, 1, 1 << 63, u64::MAX][choice % 4];
-        let with_higher = |i| lowest.map(|low| Field([low, higher(i), higher(i / 4), higher(i / 16)]));
-        let numbers: Vec<_> = (0..64).flat_map(with_higher).map(|it| (it, by_library(it))).collect();
-        let check = |ours: Field, theirs: LibraryField| assert_eq!(ours.to_bytes(), *theirs.to_bytes());
-        for &(a, their_a) in &numbers {
-            assert_eq!(a.is_zero_vartime(), bool::from(their_a.is_zero()));
-            check(a.inverse(), their_a.invert().unwrap_or(LibraryField::ZERO));
-            for &(b, their_b) in &numbers {
-                assert_eq!(
-                    [plain::product(&a.0, &b.0), plain::difference(a.0, b.0)],
-                    [a.times(&b).0, (a - b).0]
-                );
-                check(a.times(&b), their_a * their_b);
-                check(a - b, their_a + their_b.negate(1));
-            }
-        }
     }
 }

@@ -3,10 +3,12 @@
 //! In affine coordinates an addition takes a division, which is why libraries avoid them. But any number of divisions
 //! can share one inversion (Montgomery's trick), and an addition then costs six multiplications and not eleven.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 mod field;
 mod plain;
-#[cfg(target_arch = "x86_64")]
-mod secret;
+#[cfg(test)]
+mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
@@ -60,33 +62,52 @@ impl Finite {
     }
 }
 
+/// Adds pairs of public points. It keeps its memory from one call to the next.
+#[derive(Default)]
+pub struct Adder {
+    #[cfg(target_arch = "x86_64")]
+    lines: Vec<avx2::Lines>,
+}
+
+impl Adder {
+    /// Puts each pair's sum in the place of its first point. It returns the indices of the pairs that cancel, ascending,
+    /// and what it leaves in those is no point.
+    #[allow(unsafe_code, reason = "the instructions are chosen at run time")]
+    pub fn add_vartime(&mut self, pairs: &mut [[Finite; 2]]) -> Vec<usize> {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx2") {
+            // SAFETY: the processor has the feature that it is compiled for.
+            return unsafe { avx2::add_vartime(pairs, &mut self.lines) };
+        }
+        add_singly_vartime(pairs)
+    }
+}
+
 /// Two points that wait to be added. The line through them has the slope `rise / run`.
-#[derive(Clone, Copy, Default)]
-pub struct Pair {
-    /// The first of them, and after [`add_pairs`] their sum.
-    pub point: Finite,
+struct Line {
+    point: Finite,
     second_x: Field,
     rise: Field,
     run: Field,
 }
 
-impl zeroize::DefaultIsZeroes for Pair {}
+impl Line {
+    /// Takes the place of a vertical line, whose run of zero would spoil all that share its inversion.
+    const IDLE: Self = Self {
+        point: Finite { x: Field::ZERO, y: Field::ZERO },
+        second_x: Field::ZERO,
+        rise: Field::ZERO,
+        run: Field::ONE,
+    };
 
-impl Pair {
     /// Any two public points. `None` if they cancel.
     #[inline(always)]
-    pub fn new_vartime(first: Finite, second: Finite) -> Option<Self> {
-        let chord = Self::chord(first, second);
-        if chord.run.is_zero_vartime() {
-            return chord.rise.is_zero_vartime().then(|| Self::tangent(first));
+    fn through_vartime(&[point, second]: &[Finite; 2]) -> Option<Self> {
+        let (rise, run) = (second.y - point.y, second.x - point.x);
+        if run.is_zero_vartime() {
+            return rise.is_zero_vartime().then(|| Self::tangent(point));
         }
-        Some(chord)
-    }
-
-    /// Two points that do not have the same x, in constant time.
-    #[inline(always)]
-    fn chord(point: Finite, second: Finite) -> Self {
-        Self { point, second_x: second.x, rise: second.y - point.y, run: second.x - point.x }
+        Some(Self { point, second_x: second.x, rise, run })
     }
 
     /// The same point twice, with the slope `3x² / 2y`. The group's order is odd, so no point has y = 0.
@@ -97,28 +118,36 @@ impl Pair {
     }
 }
 
-/// Adds up each pair. It takes constant time if `invert` does.
-pub fn add_pairs(pairs: &mut [Pair], invert: fn(Field) -> Field) {
+/// [`Adder::add_vartime`] for any processor.
+fn add_singly_vartime(pairs: &mut [[Finite; 2]]) -> Vec<usize> {
+    let (mut lines, mut cancelled) = (Vec::with_capacity(pairs.len()), Vec::new());
+    for (index, pair) in pairs.iter().enumerate() {
+        lines.push(Line::through_vartime(pair).unwrap_or_else(|| {
+            cancelled.push(index);
+            Line::IDLE
+        }));
+    }
     // Each slope's numerator and denominator are multiplied by all earlier runs.
     let mut product = Field::ONE;
-    for Pair { rise, run, .. } in pairs.iter_mut() {
+    for Line { rise, run, .. } in &mut lines {
         *rise = rise.times(&product);
         product = run.times(&product);
     }
     // Going backwards, this is the inverse of that denominator. `rise` becomes the slope.
-    let mut inverse = invert(product);
-    for Pair { rise, run, .. } in pairs.iter_mut().rev() {
+    let mut inverse = product.inverse_vartime();
+    for Line { rise, run, .. } in lines.iter_mut().rev() {
         *rise = rise.times(&inverse);
         inverse = run.times(&inverse);
     }
     // Two short loops let the processor work on several pairs at once. `run` becomes that from the sum to the first point.
-    for Pair { point, second_x, rise: slope, run } in pairs.iter_mut() {
+    for Line { point, second_x, rise: slope, run } in &mut lines {
         let x = slope.times(slope) - point.x - *second_x;
         (*run, point.x) = (point.x - x, x);
     }
-    for Pair { point, rise: slope, run, .. } in pairs {
-        point.y = slope.times(run) - point.y;
+    for (Line { point, rise: slope, run, .. }, [sum, _]) in lines.iter().zip(pairs) {
+        *sum = Finite { x: point.x, y: slope.times(run) - point.y };
     }
+    cancelled
 }
 
 /// `k·G` for each secret `k`: in constant time, blinded, and wiped afterwards. `None` on a processor without AVX2 and
@@ -131,7 +160,7 @@ pub fn secrets_times_generator(secrets: &[&Scalar]) -> Option<Zeroizing<Vec<Xy>>
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("bmi2") {
         // SAFETY: the processor has the feature that `compute` is compiled for.
-        let results = unsafe { secret::compute(secrets) };
+        let results = unsafe { avx2::secret::compute(secrets) };
         crate::secrecy::wipe_stack();
         return Some(results);
     }
