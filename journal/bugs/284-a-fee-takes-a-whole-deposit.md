@@ -8,8 +8,6 @@
 
 **Cause.** `least_min_deposit` covers the deposit's input and 330 sat. `deposit_fee` adds its share of a piece, up to a twentieth of the amount. By arithmetic, the recommended parameters have the same fault while pieces are below about 0.037 BTC.
 
-**Fix.** The share of a piece never takes a deposit's last 330 sat. Its input is still paid in full, so the reserve forgoes at most 7.5% of a deposit near the minimum, and only near `max_fee_rate`. Raising the least `min_deposit` would also have worked, but would have held deposits that are credited today.
+**Fix.** The share of a piece never takes a deposit's last 330 sat. Its input is still paid in full, so the reserve forgoes at most 7.5% of a deposit near the minimum, and only near `max_fee_rate`. Raising the least `min_deposit` would also have worked, but would have held deposits that are credited today. Dust that a vote releases can still be used up.
 
 **Test.** `no_deposit_that_is_credited_is_used_up_in_a_vault_of_small_pieces`.
-
-**An untried fix.** Cap the fee at the amount less 330 sat, but not below the covered cost of the input, which `least_min_deposit` allows for. No range changes, so stored files would open, and the audit's bounds would hold. Released dust could still be used up.
