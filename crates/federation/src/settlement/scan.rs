@@ -107,12 +107,11 @@ type Addresses = BTreeMap<Key, (KeyId, AddressNumber)>;
 
 fn scan_with(block: &Block, height: Height, watched: &Watchlist, reading: Reading) -> (Summary, Vec<Chunk>) {
     let addresses = addresses_in(block, watched);
-    let outputs: Vec<Output> =
-        block.txdata.iter().flat_map(|tx| scan_transaction(tx, &addresses, reading)).collect();
-    let chunks: Vec<Chunk> = outputs
-        .chunks(OUTPUTS_PER_CHUNK)
-        .map(|outputs| Chunk { height, outputs: outputs.to_vec() })
-        .collect();
+    let mut outputs = block.txdata.iter().flat_map(|tx| scan_transaction(tx, &addresses, reading)).peekable();
+    let mut chunks = Vec::new();
+    while outputs.peek().is_some() {
+        chunks.push(Chunk { height, outputs: outputs.by_ref().take(OUTPUTS_PER_CHUNK).collect() });
+    }
     let digests = chunks.iter().map(Chunk::digest).collect();
     let (hash, parent, time_s) = (block.block_hash(), block.header.prev_blockhash, block.header.time);
     (Summary { height, hash, parent, time_s, chunks: digests }, chunks)

@@ -157,6 +157,7 @@ impl Node {
         let hash = client.get_block_hash(height.0.try_into().map_err(|error| malformed(&error))?).await?;
         let bytes = client.get_block_bytes(hash).await?;
         let block = check_block(deserialize(&bytes).map_err(|error| malformed(&error))?, hash)?;
+        drop(bytes);
         self.mined_vbytes.store(block.weight().to_vbytes_ceil(), Ordering::Relaxed);
         // A scan can take seconds, and this thread also carries the links that sweeps are signed over.
         let scanning = tokio::task::spawn_blocking(move || scan(&block, height, &watched));
