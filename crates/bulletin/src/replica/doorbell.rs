@@ -4,24 +4,20 @@
 //! The caller sends [`RING`] and a challenge, and the replica signs that and hangs up. Any other connection is the engine's.
 
 use std::{
-    convert::Infallible,
     io,
     net::SocketAddr,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{Signer, Verifier, ed25519};
-use commonware_runtime::{self as runtime, Error, IoBufs, Listener, Stream as _};
-use futures::{StreamExt, stream};
+use commonware_runtime::{self as runtime, Error, IoBufs, Listener};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
-use super::peer_port::{HANDSHAKE_TIMEOUT, PeerPort};
 use crate::{
     ReplicaInfo,
     block::Malformed,
@@ -34,7 +30,6 @@ use crate::{
 const RING: u8 = 0;
 /// It names no volume, since the port may be an older one's for a moment.
 const DOMAIN: &[u8] = b"bulletin/peer-port/v1";
-const ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 
 impl ReplicaInfo {
     /// Fails unless what listens at the peer address is the peer port of the replica with this key.
@@ -64,21 +59,6 @@ impl<L: Listener> Doorbell<L> {
     pub fn new(port: L, key: Arc<ed25519::PrivateKey>) -> Self {
         Self { port, key }
     }
-}
-
-/// For a replica that has no vote yet. The port bounds how many call at once.
-pub(super) async fn answer_only_rings(port: PeerPort) -> Infallible {
-    let callers = stream::unfold(port, async |mut port| {
-        sleep(ACCEPT_PAUSE).await;
-        Some((port.accept().await, port))
-    });
-    let attended = callers.for_each_concurrent(None, async |caller| {
-        if let Ok((_, _sink, mut stream)) = caller {
-            let _ = timeout(HANDSHAKE_TIMEOUT, stream.recv(1)).await;
-        }
-    });
-    attended.await;
-    unreachable!("callers never end")
 }
 
 impl<L: Listener> Listener for Doorbell<L> {
