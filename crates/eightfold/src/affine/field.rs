@@ -6,15 +6,12 @@ use std::ops::{Neg, Sub};
 use k256::Secp256k1;
 use k256::elliptic_curve::{hazmat::FieldArithmetic, subtle::CtOption};
 
-use super::{plain, steps};
+use super::{
+    plain::{self, FOLD, Words},
+    steps,
+};
 
 pub(super) type LibraryField = <Secp256k1 as FieldArithmetic>::FieldElement;
-
-/// 2^256 − p, which is what a carry out of the last word is worth.
-pub(super) const FOLD: u64 = 0x1_0000_03d1;
-
-/// Lowest word first.
-pub(super) type Words = [u64; 4];
 
 /// Any number below 2^256. So the numbers below 2^256 − p have two forms.
 #[derive(Clone, Copy, Default)]

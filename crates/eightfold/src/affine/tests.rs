@@ -1,8 +1,8 @@
 use k256::ProjectivePoint;
 use k256::elliptic_curve::point::DecompressPoint;
 
-use super::field::{FOLD, LibraryField};
 use super::*;
+use super::{field::LibraryField, plain::FOLD};
 
 /// The number with these digits in base 2^`bits`, lowest first.
 pub(super) fn by_library(digits: &[u64], bits: u32) -> LibraryField {
