@@ -7,8 +7,9 @@ use bitcoin::{Amount, OutPoint};
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
+pub use crate::motion::Dust;
 use crate::{
-    Epoch, Event, Height, Key, KeyId, State,
+    Epoch, Event, Height, KeyId, State,
     books::{Tally, signed},
     coin::{Coin, Deposit},
     governance::{MAX_RELEASES, Objection},
@@ -16,21 +17,6 @@ use crate::{
 
 /// With this many held deposits on record, further dust is only counted.
 pub const MAX_RECORDED: usize = 1_000;
-
-/// A held deposit that the state has only counted, as the custodians state it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dust {
-    /// Its name.
-    pub outpoint: OutPoint,
-    /// Its value.
-    pub amount: Amount,
-    /// The epoch of the address that it paid.
-    pub epoch: Epoch,
-    /// The height of its block.
-    pub height: Height,
-    /// The account to credit.
-    pub account: Key,
-}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct CountedDust {

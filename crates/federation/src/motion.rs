@@ -42,9 +42,24 @@ pub enum Action {
     /// Has every late deposit up to this height credited to the account that it names, as soon as it can be.
     ReleaseLate(Height),
     /// As `Release`, for held deposits of which the state has no record.
-    ReleaseDust(Vec<crate::dust::Dust>),
+    ReleaseDust(Vec<Dust>),
     /// Gives up for good a retired epoch's key, whose holders have not bequeathed it. Deposits to it are lost.
     Forfeit { epoch: Epoch },
+}
+
+/// A held deposit that the state has only counted, as the custodians state it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dust {
+    /// Its name.
+    pub outpoint: OutPoint,
+    /// Its value.
+    pub amount: Amount,
+    /// The epoch of the address that it paid.
+    pub epoch: Epoch,
+    /// The height of its block.
+    pub height: Height,
+    /// The account to credit.
+    pub account: Key,
 }
 
 impl Action {

@@ -4,21 +4,11 @@
 //! P4: a member signs a payout only once its ledger node has taken the one before, so no liar
 //! ever holds a later payout that could overtake it. The parts of one withdrawal share a turn.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use bitcoin::secp256k1::schnorr::Signature;
-use serde::{Deserialize, Serialize};
 
 use crate::{Key, PlanNumber, State, vault::Flight};
-
-/// What the log has of one transaction's signatures.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Published {
-    /// One for each input, verified.
-    pub signatures: Option<Arc<Vec<Signature>>>,
-    /// Those who have posted false ones. Each gets one try, which bounds the work that liars can cause.
-    pub(crate) liars: BTreeSet<Key>,
-}
 
 impl State {
     pub(crate) fn take_signatures(&mut self, author: &Key, number: PlanNumber, signatures: &[Signature]) {

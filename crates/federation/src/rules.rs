@@ -5,7 +5,7 @@
 //! of the volume's last block. So no block is ever applied under the wrong rules.
 //! A build whose behaviour has changed under the same number is caught by [`crate::attestation`].
 
-mod version_2;
+pub(crate) mod version_2;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -42,11 +42,6 @@ impl Rules {
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
-}
-
-/// Brings a snapshot of the release before this one into our encoding, unless it is damaged.
-pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
-    version_2::convert(snapshot)
 }
 
 impl std::fmt::Display for Rules {

@@ -23,13 +23,11 @@ use crate::{
     vault::Flight,
 };
 
-/// A held coin must be worth this many times a move of its own, or spam would drain the reserve cheaply.
-pub(super) const MOVE_WORTH: u64 = 4;
 /// With this many of a key's moves in flight, further coins share moves, so that a flood of deposits is no flood of transactions.
 const MAX_LONE_MOVES: usize = 64;
 
 fn least_to_move(fee_rate: FeeRate) -> Amount {
-    (fee_rate.of(Size::of(1, 1).vbytes()) + HOOK) * MOVE_WORTH + DUST
+    (fee_rate.of(Size::of(1, 1).vbytes()) + HOOK) * super::reshape::MOVE_WORTH + DUST
 }
 
 impl State {

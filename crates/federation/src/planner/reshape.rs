@@ -11,7 +11,6 @@ use bitcoin::Amount;
 
 use super::{
     draft::Draft,
-    moves::MOVE_WORTH,
     patience::Work,
     pieces::{Bounds, Cut, cut},
 };
@@ -29,6 +28,8 @@ pub(super) const MAX_RESHAPES_PER_BLOCK: usize = 8;
 /// What reshapes leave free: a third for a run, and the rest for the change that its payouts tie up. It is under half,
 /// so that what has settled under a new key is enough to let the rest of the old key's coins go.
 const FREE_PERCENT: u64 = 45;
+/// A held coin must be worth this many times a move of its own, or spam would drain the reserve cheaply.
+pub(super) const MOVE_WORTH: u64 = 4;
 /// A coin of more pieces than this is a giant. A split into two costs so much for each new coin that an owner who left
 /// the vault in steps would cost the reserve more than it had paid.
 const GIANT_PIECES: u64 = 3;

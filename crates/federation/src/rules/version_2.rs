@@ -28,14 +28,14 @@ use crate::{
     governance::Motions,
     outflow::Outflow,
     pause::Pause,
-    published::Published,
     settlement::{Chunk, Heard, Observation, Summary},
     sheets::{Fate, Mark, Sheet, SheetName, Vouched},
     transaction::Payment,
+    vault::Published,
 };
 
 /// The snapshot in today's encoding, unless it is damaged.
-pub(super) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     let Ok((mut state, [])) = postcard::take_from_bytes::<State>(snapshot) else { return None };
     state.params = named(state.old_params)?;
     state.params.min_deposit = state.params.min_deposit.max(state.params.least_min_deposit());
