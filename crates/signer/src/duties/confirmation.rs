@@ -1,46 +1,14 @@
-//! Which planned transactions lie in confirmed blocks, and when that is worth a poll.
+//! When it is worth a poll to learn that planned transactions lie in confirmed blocks.
 //!
 //! Checking a poll takes t signature checks, and an ordinary payout needs none, since its signers are a quorum
 //! themselves. So a member asks only for a transaction that it [may not sign yet](crate::Mandate::signers), or whose
 //! signers it cannot choose freely.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use federation::{CeremonyId, PlanNumber, Position, State};
+use federation::{CeremonyId, Position};
 
 use crate::{Action, duties::step::Step};
-
-/// How far the log is confirmed, in transactions.
-#[derive(Default)]
-pub(crate) struct Confirmed {
-    position: Position,
-    /// Every transaction below this number was planned in a confirmed block.
-    pub below: PlanNumber,
-    /// The unconfirmed states that have planned something, each with the next number.
-    pending: VecDeque<(Position, PlanNumber)>,
-}
-
-impl Confirmed {
-    pub fn follow(&mut self, state: &State) {
-        let next = state.vault().next_number();
-        if next > self.pending.back().map_or(self.below, |(_, number)| *number) {
-            self.pending.push_back((state.position(), next));
-        }
-        self.reach(self.position);
-    }
-
-    pub fn reach(&mut self, position: Position) {
-        self.position = self.position.max(position);
-        while let Some((_, next)) = self.pending.pop_front_if(|(planned, _)| *planned <= self.position) {
-            self.below = next;
-        }
-    }
-
-    /// The block whose confirmation would cover all that is planned, unless that has come.
-    pub fn awaited(&self) -> Option<Position> {
-        self.pending.back().map(|(position, _)| *position)
-    }
-}
 
 /// The duty to ask for polls.
 #[derive(Default)]

@@ -1,11 +1,43 @@
 //! One pass through the duties.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use federation::{Key, State};
+use federation::{Key, PlanNumber, Position, State};
 use service::Retry;
 
-use crate::{Action, Time, duties::confirmation::Confirmed, timing::REPOST};
+use crate::{Action, Time, timing::REPOST};
+
+/// How far the log is confirmed, in transactions.
+#[derive(Default)]
+pub(crate) struct Confirmed {
+    position: Position,
+    /// Every transaction below this number was planned in a confirmed block.
+    pub below: PlanNumber,
+    /// The unconfirmed states that have planned something, each with the next number.
+    pending: VecDeque<(Position, PlanNumber)>,
+}
+
+impl Confirmed {
+    pub fn follow(&mut self, state: &State) {
+        let next = state.vault().next_number();
+        if next > self.pending.back().map_or(self.below, |(_, number)| *number) {
+            self.pending.push_back((state.position(), next));
+        }
+        self.reach(self.position);
+    }
+
+    pub fn reach(&mut self, position: Position) {
+        self.position = self.position.max(position);
+        while let Some((_, next)) = self.pending.pop_front_if(|(planned, _)| *planned <= self.position) {
+            self.below = next;
+        }
+    }
+
+    /// The block whose confirmation would cover all that is planned, unless that has come.
+    pub fn awaited(&self) -> Option<Position> {
+        self.pending.back().map(|(position, _)| *position)
+    }
+}
 
 /// What a duty works with during one step.
 pub(crate) struct Step<'a> {
