@@ -17,7 +17,7 @@ use crate::{
     Federation,
     anchor::Anchor,
     member,
-    progress::{Known, Shared},
+    progress::{Known, STARTING_POLL, Shared},
     votes::{Moment, Votes, age, now},
 };
 
@@ -37,9 +37,6 @@ const BUSY_TICK: Duration = Duration::from_millis(20);
 const DEAD_BRANCH_AFTER: Duration = Duration::from_secs(2);
 /// A starting signer can do without the replicas' votes after this long. It may be unable to reach enough replicas.
 const VOTES_TIMEOUT: Duration = Duration::from_secs(2);
-/// A restored signer counts the answers of starting members as ones to this poll, which is older than any real one. A quorum that
-/// rests on them thus proves nothing without the replicas' votes. No other follower counts them for any poll.
-pub(crate) const STARTING_POLL: Moment = 1;
 const QUEUED_ANSWERS: usize = 64;
 
 /// The most that a relay sends a follower of confirmed blocks each second: answers for a block and for a poll in each round.

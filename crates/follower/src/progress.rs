@@ -15,12 +15,14 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     Error,
-    poller::STARTING_POLL,
     reader::Sight,
     tally::Tally,
     votes::{Moment, age, now},
 };
 
+/// A restored signer counts the answers of starting members as ones to this poll, which is older than any real one. A quorum that
+/// rests on them thus proves nothing without the replicas' votes. No other follower counts them for any poll.
+pub(crate) const STARTING_POLL: Moment = 1;
 /// A follower that shows only confirmed blocks has lost the members once its newest fresh poll is this old.
 const POLL_LIFETIME: Duration = Duration::from_secs(3);
 

@@ -2,7 +2,6 @@
 
 use std::{
     env, fs,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard, PoisonError},
 };
@@ -11,10 +10,11 @@ use federation::Key;
 use keys::{AnyKeys, PASSPHRASE_VARIABLE, Passphrase};
 use service::config::resolve;
 
-use crate::{Federation, MIRRORS, genesis::read_mirrors};
-
-/// A file's device and inode, and when it last changed.
-pub(crate) type Stamp = (u64, u64, i64, i64);
+use crate::{
+    Federation, MIRRORS,
+    files::{Stamp, stamp},
+    genesis::read_mirrors,
+};
 
 fn ours() -> MutexGuard<'static, Option<Reopening>> {
     static OURS: Mutex<Option<Reopening>> = Mutex::new(None);
@@ -36,10 +36,6 @@ pub fn note_identity(identity: [u8; 32]) {
 /// It can block for some seconds after a file has changed.
 pub(crate) fn could_start_again() -> bool {
     ours().as_mut().is_none_or(Reopening::works)
-}
-
-pub(crate) fn stamp(file: &Path) -> Option<Stamp> {
-    file.metadata().ok().map(|it| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec()))
 }
 
 /// Strangers can ask a node, and opening is dear. So it is tried only once for each change of the files.

@@ -20,9 +20,9 @@ use super::file::CutFile;
 use crate::{
     Doubt, Error, Federation, Progress,
     census::Health,
+    files::{blocking, make_durable, stamp},
     records::{Records, create_file, names},
-    reopening::stamp,
-    snapshots::{Snapshot, Store, blocking},
+    snapshots::{Snapshot, Store},
 };
 
 const TAKING: &str = "taking";
@@ -77,7 +77,7 @@ impl Folder {
             let note = note(&federation, &self.path, &file);
             let (taking, failed) = (note.with_extension(TAKING), |error| Error::file(&note, error));
             // From here on the file may be this node's only copy of some blocks.
-            crate::archive::make_durable(&file.path).map_err(|error| Error::file(&file.path, error))?;
+            make_durable(&file.path).map_err(|error| Error::file(&file.path, error))?;
             create_file(&taking).map_err(failed)?;
             self.drop_the_branch(&accepted)?;
             let mut state = State::clone(&accepted.parent.state);

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::{Batch, Records, Segment, create_file};
-use crate::{Error, Federation, Progress, anchor::Anchor, bound::Alarm, reader::Sight, snapshots::blocking};
+use crate::{Error, Federation, Progress, anchor::Anchor, bound::Alarm, files::blocking, reader::Sight};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A replay stores many certificates, and to show a newer one opens new connections.

@@ -13,11 +13,11 @@ use federation::{
 };
 
 use super::{
-    Snapshot, Store, blocking, format,
+    Snapshot, Store, format,
     source::{Gatherer, Source},
     store,
 };
-use crate::{Error, Federation, genesis::patiently};
+use crate::{Error, Federation, files::blocking, genesis::patiently};
 
 const FOLDER: &str = "bookmarks";
 /// The most that is downloaded before anyone has vouched for it: some ten times a snapshot at the highest rate that the

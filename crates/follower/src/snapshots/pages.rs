@@ -15,7 +15,10 @@ use federation::{Digest, page::Page};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
-use crate::Error;
+use crate::{
+    Error,
+    files::{names_in, replace},
+};
 
 /// How many pages are compared again at each snapshot.
 const RECHECKED: usize = 64;
@@ -81,7 +84,7 @@ impl Pages {
                 && (sound.contains(&page.name()) || fs::read(&path).is_ok_and(|file| file == page.bytes()));
             if !is_there {
                 fs::create_dir_all(&self.folder).map_err(|error| Error::file(&self.folder, error))?;
-                super::store::replace(&path, &[page.bytes()])?;
+                replace(&path, &[page.bytes()])?;
                 written += page.bytes().len() as u64;
                 if written > MAX_UNSYNCED_BYTES {
                     sync(&path)?;
@@ -106,7 +109,7 @@ impl Pages {
     }
 
     fn list(&self) -> Result<Vec<Digest>, Error> {
-        Ok(if_there(&self.folder, super::store::names_in(&self.folder))?.unwrap_or_default())
+        Ok(if_there(&self.folder, names_in(&self.folder))?.unwrap_or_default())
     }
 }
 

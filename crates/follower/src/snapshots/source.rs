@@ -14,8 +14,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::Client;
 
-use super::{Snapshot, Store, blocking, format};
-use crate::Federation;
+use super::{Snapshot, Store, format};
+use crate::{Federation, files::blocking};
 
 /// A source that is silent for this long is left.
 const SILENCE: Duration = Duration::from_secs(2);

@@ -1,0 +1,52 @@
+//! Work on files that snapshots, archives, cuts and releases have in common.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::Path,
+    str::FromStr,
+};
+
+use tokio::task::spawn_blocking;
+
+use crate::Error;
+
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    spawn_blocking(work).await.unwrap_or(Err(Error::Stopped))
+}
+
+/// A file's device and inode, and when it last changed.
+pub(crate) type Stamp = (u64, u64, i64, i64);
+
+pub(crate) fn stamp(file: &Path) -> Option<Stamp> {
+    file.metadata().ok().map(|it| (it.dev(), it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
+/// Syncs a file, its name, and its folder's.
+pub(crate) fn make_durable(path: &Path) -> io::Result<()> {
+    path.canonicalize()?.ancestors().take(3).try_for_each(|it| fs::File::open(it)?.sync_all())
+}
+
+/// Makes the file appear whole, but not durably.
+pub(crate) fn replace(path: &Path, parts: &[&[u8]]) -> Result<(), Error> {
+    let draft = path.with_file_name("draft");
+    let write = || {
+        let mut file = fs::File::create(&draft)?;
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        fs::rename(&draft, path)
+    };
+    write().map_err(|error| {
+        // On a full disk, leave the operator the room that there was.
+        let _ = fs::remove_file(&draft);
+        Error::file(draft, error)
+    })
+}
+
+/// Those names of a folder's files that can be parsed.
+pub(crate) fn names_in<T: FromStr>(folder: &Path) -> io::Result<Vec<T>> {
+    let files = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(files.iter().filter_map(|file| file.file_name().to_str()?.parse().ok()).collect())
+}
