@@ -3,18 +3,11 @@
 
 use federation::{Amendment, Event, Params, Position, governance::Action};
 
-use super::keys::{Activation, is_approved, proposals};
+use super::{
+    keys::{Activation, is_approved, proposals},
+    terms::Terms,
+};
 use crate::History;
-
-/// The parameters of each volume, with the last position before it.
-pub(super) struct Terms(Vec<(Position, Params)>);
-
-impl Terms {
-    /// The parameters that the block at this position is applied under.
-    pub(super) fn at(&self, position: Position) -> &Params {
-        &self.0.iter().rfind(|(base, _)| *base < position).unwrap_or(&self.0[0]).1
-    }
-}
 
 /// The terms, and what was wrong with the amendments that made them.
 pub(super) fn follow(history: &History, activations: &[Activation]) -> (Terms, Vec<String>) {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use federation::{Amount, Event, Planned};
 
-use super::amendments::Terms;
+use super::terms::Terms;
 use crate::History;
 
 /// In satoshis.

@@ -7,7 +7,7 @@ use federation::{
     withdrawals::{Deferral, Refusal},
 };
 
-use super::{amendments::Terms, keys::Activation};
+use super::{keys::Activation, terms::Terms};
 use crate::{History, history::LogBlock};
 
 /// A window ends with a block, which comes at most this much uptime late.

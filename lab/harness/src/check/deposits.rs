@@ -9,7 +9,7 @@ use federation::{
     deposits::{Deposit, HoldReason},
 };
 
-use super::{amendments::Terms, keys::Activation, openings::Openings};
+use super::{keys::Activation, openings::Openings, terms::Terms};
 use crate::{
     History,
     history::{LogBlock, addresses::OurAddress, ledger::Ledger},

@@ -13,7 +13,7 @@ use threshold::{
     tagged_hash,
 };
 
-use super::amendments::Terms;
+use super::terms::Terms;
 use crate::{History, history::LogBlock};
 
 /// What the events claim of a ceremony that made a key.

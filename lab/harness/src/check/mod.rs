@@ -15,6 +15,7 @@ mod openings;
 mod prices;
 mod secrets;
 mod statements;
+mod terms;
 mod withdrawals;
 
 use std::fmt;

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use bitcoin::BlockHash;
 use federation::{Body, Event, Height, Key, Statement};
 
-use super::amendments::Terms;
+use super::terms::Terms;
 use crate::History;
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use federation::{
     deposits::{Deposit, HoldReason},
 };
 
-use super::amendments::Terms;
+use super::terms::Terms;
 use crate::History;
 
 const INPUT_VBYTES: u64 = 58;
