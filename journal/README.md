@@ -50,6 +50,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 59 | [Numbered addresses](59-numbered-addresses.md) | Address n is K + n·G, one table of half the numbers finds it under every key, and an agreed block remembers what was watched. | Yes |
 | 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. | Yes |
 | 83 | [Restarts, dust and full blocks](83-restarts-dust-and-full-blocks.md) | Several threads build the index and the table, and nodes give free memory back. | yes |
+| 91 | [Growth and addresses, line by line](91-growth-line-by-line.md) | A block's outputs stay in their chunks. Each target for growth and addresses is traced to a run or a test. | Yes |
 
 ## The log
 
