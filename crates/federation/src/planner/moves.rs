@@ -13,7 +13,7 @@ use bitcoin::Amount;
 use super::{
     draft::Draft,
     pieces::{Cut, cut},
-    reshape::MAX_RESHAPES_PER_BLOCK,
+    reshape::RESHAPES_PER_REVIEW,
 };
 use crate::{
     Epoch, FeeRate, Purpose, State,
@@ -47,7 +47,7 @@ impl State {
         let least = least_to_move(fee_rate);
         let largest = self.held.to_move.iter().rev().take_while(|coin| coin.amount >= least);
         let largest: Vec<Coin> =
-            largest.take(MAX_RESHAPES_PER_BLOCK * self.params.max_inputs()).copied().collect();
+            largest.take(RESHAPES_PER_REVIEW * self.params.max_inputs()).copied().collect();
         let mut movable = BTreeMap::<Epoch, Vec<Coin>>::new();
         for coin in largest {
             let held = &self.held.all[&coin.outpoint];

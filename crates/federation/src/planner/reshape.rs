@@ -24,7 +24,12 @@ use crate::{
 };
 
 /// Planning a whole sweep in one block of the log would stall every node's payouts.
-pub(super) const MAX_RESHAPES_PER_BLOCK: usize = 8;
+pub(super) const RESHAPES_PER_REVIEW: usize = 8;
+/// A slow log must not limit a sweep, so a block may plan one reshape for each such time that it took. That is more than a
+/// ledger takes at a block a second.
+const MS_PER_RESHAPE: u64 = 8;
+/// But no more than this, whatever time its leader has put on it.
+const MAX_RESHAPES_PER_REVIEW: usize = 48;
 /// What reshapes leave free: a third for a run, and the rest for the change that its payouts tie up. It is under half,
 /// so that what has settled under a new key is enough to let the rest of the old key's coins go.
 const FREE_PERCENT: u64 = 45;
@@ -42,8 +47,8 @@ const HELPFUL_PARTS: u64 = 10;
 const IDLE_MS: u64 = 30_000;
 
 impl State {
-    /// Runs at each review.
-    pub(super) fn plan_reshapes(&mut self) {
+    /// Runs at each review, whose block came `block_ms` after the one before.
+    pub(super) fn plan_reshapes(&mut self, block_ms: u64) {
         let (settled, market) = (self.settled_height(), self.market_fee_rate());
         let due = self.due_work();
         self.planner.patience.note_rate(settled, market);
@@ -52,7 +57,8 @@ impl State {
             return;
         }
         self.plan_moves();
-        for _ in 0..MAX_RESHAPES_PER_BLOCK {
+        let earned = (block_ms / MS_PER_RESHAPE) as usize;
+        for _ in 0..earned.clamp(RESHAPES_PER_REVIEW, MAX_RESHAPES_PER_REVIEW) {
             let Some(draft) = self.due_work().into_iter().find_map(|work| self.draft_reshape(work)) else {
                 return due.into_iter().for_each(|work| self.leave_what_cannot_pay(work));
             };
@@ -252,7 +258,7 @@ impl State {
         let (Work::Sweep(epoch), Some(due)) = (work, self.planner.patience.due_since(work)) else { return };
         let Some(pool) = self.vault.pool(epoch) else { return };
         let unbounded = Bounds { budget: Amount::MAX_MONEY, ..self.bounds(Amount::MAX_MONEY) };
-        let most = MAX_RESHAPES_PER_BLOCK * self.params.max_inputs();
+        let most = RESHAPES_PER_REVIEW * self.params.max_inputs();
         if self.settled_height() < due + self.params.sweep_patience_blocks
             || self.epoch_state(self.activated(epoch)) == EpochState::Grace
             || cut(pool.largest_first(), unbounded).is_some()

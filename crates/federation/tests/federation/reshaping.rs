@@ -306,6 +306,11 @@ fn moves_that_nobody_signs_hold_up_no_sweep() {
 /// `VAULT_COINS=1000000` plays it with more.
 #[test]
 fn many_coins_are_handed_over_while_payouts_go_on() {
+    hand_over_many_coins(70, 8);
+    hand_over_many_coins(250, 31);
+}
+
+fn hand_over_many_coins(block_ms: u64, share: usize) {
     let count = std::env::var("VAULT_COINS").map_or(60_000, |count| count.parse().unwrap());
     let params = Params { block_vbytes: 100_000, max_coins: 2 * count, ..Params::default() };
     let mut world = World::unfounded(params, count * 900_000);
@@ -321,12 +326,26 @@ fn many_coins_are_handed_over_while_payouts_go_on() {
         for _ in 0..4 {
             let request = world.request(500_000);
             world.post(&request);
-            let events = world.step_by(250);
+            let events = world.step_by(block_ms);
             assert!(events.iter().any(|it| matches!(it, Event::Accepted { .. })));
-            assert!(events.iter().filter(|it| matches!(it, Event::Planned { .. })).count() <= 9);
+            assert!(events.iter().filter(|it| matches!(it, Event::Planned { .. })).count() <= share + 1);
         }
         let sweeps = world.state.vault().flights().filter(|it| it.planned.purpose == Purpose::Sweep);
         assert!(sweeps.map(|it| it.planned.vbytes).sum::<u64>() <= 8 * 100_000);
         world.advance(1);
+    }
+}
+
+#[test]
+fn a_slower_log_plans_more_reshapes_in_a_block_up_to_a_limit() {
+    let params =
+        Params { block_vbytes: 4_000, confirmation_depth: 100, pool_coins: 12_000, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 12_000]);
+    world.rotate(0..4);
+    for (block_ms, expected) in [(0, 8), (71, 8), (72, 9), (270, 33), (3_600_000, 48), (25, 8)] {
+        world.events.clear();
+        world.step_by(block_ms);
+        assert_eq!(reshapes(&world).count(), expected, "in a block of {block_ms} ms");
+        assert!(world.state.is_review_due());
     }
 }
