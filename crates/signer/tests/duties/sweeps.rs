@@ -324,3 +324,30 @@ fn liars_that_answer_one_after_another_cannot_push_back_a_sessions_deadline() {
     (1..16).step_by(3).for_each(|node| world.net.nodes[node].vice = Some(Vice::AnswersEverLater));
     assert!(worst(&[time_sweep(&mut world, 0..16, Epoch(0))]) < 8_000);
 }
+
+/// Forty members, each of which has a sweep of its own to sign for some seconds.
+fn large_committee_at_work() -> World {
+    let mut world = World::funded(40, 40, 15_000);
+    world.rotate(0..40);
+    world.net.background_cost = Duration::from_micros(25);
+    world.run_for(ms(100));
+    world
+}
+
+#[test]
+fn members_that_are_busy_with_a_sweep_do_not_all_keep_pinging_one_another() {
+    let mut world = large_committee_at_work();
+    let before = world.net.pings;
+    world.run_for(ms(6_000));
+    let rounds = (world.net.pings - before) as f64 / (40.0 * 39.0);
+    assert!(rounds < 3.0, "each has pinged each {rounds} times");
+}
+
+#[test]
+fn busy_members_get_past_a_quarter_that_falls_silent_together() {
+    let mut world = large_committee_at_work();
+    (10..20).for_each(|node| world.net.nodes[node].paused = true);
+    let sweeps: Vec<_> = world.planned.iter().map(|(_, planned)| planned.txid).collect();
+    let took = world.run_until("the sweep", |world| sweeps.iter().all(|txid| world.taken.contains_key(txid)));
+    assert!(worst(&[took]) < 23_600, "slower than if all kept pinging all");
+}
