@@ -3,15 +3,13 @@
 use std::array::from_fn;
 use std::ops::{Neg, Sub};
 
-use k256::Secp256k1;
-use k256::elliptic_curve::{hazmat::FieldArithmetic, subtle::CtOption};
+use super::{inverse, plain, steps};
 
-use super::{
-    plain::{self, FOLD, Words},
-    steps,
-};
+/// 2^256 − p, which is what a carry out of the last word is worth.
+pub(super) const FOLD: u64 = 0x1_0000_03d1;
 
-pub(super) type LibraryField = <Secp256k1 as FieldArithmetic>::FieldElement;
+/// Lowest word first.
+pub(super) type Words = [u64; 4];
 
 /// Any number below 2^256. So the numbers below 2^256 − p have two forms.
 #[derive(Clone, Copy, Default)]
@@ -50,19 +48,14 @@ impl Field {
         matches!(self.0[2] ^ other.0[2], 0 | u64::MAX)
     }
 
-    /// The inverse, by `k256`, and zero for zero.
+    /// The inverse, and zero for zero.
     pub fn inverse(self) -> Self {
-        self.by_library(|number| number.invert())
+        inverse::of::<false>(self)
     }
 
     /// The same, for a public number.
     pub fn inverse_vartime(self) -> Self {
-        self.by_library(|number| number.invert_vartime())
-    }
-
-    fn by_library(self, operation: impl Fn(LibraryField) -> CtOption<LibraryField>) -> Self {
-        let result = LibraryField::from_bytes(&self.to_bytes().into()).and_then(operation);
-        Self::from_bytes(&result.unwrap_or(LibraryField::ZERO).to_bytes().into())
+        inverse::of::<true>(self)
     }
 
     /// The product. It reads both factors where they are, which an operator on values would not.

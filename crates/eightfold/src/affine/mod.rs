@@ -6,6 +6,7 @@
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 mod field;
+mod inverse;
 mod plain;
 #[cfg(test)]
 mod tests;

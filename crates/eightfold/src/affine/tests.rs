@@ -1,8 +1,10 @@
-use k256::ProjectivePoint;
-use k256::elliptic_curve::point::DecompressPoint;
+use k256::elliptic_curve::{hazmat::FieldArithmetic, point::DecompressPoint};
+use k256::{ProjectivePoint, Secp256k1};
 
+use super::field::FOLD;
 use super::*;
-use super::{field::LibraryField, plain::FOLD};
+
+pub(super) type LibraryField = <Secp256k1 as FieldArithmetic>::FieldElement;
 
 /// The number with these digits in base 2^`bits`, lowest first.
 pub(super) fn by_library(digits: &[u64], bits: u32) -> LibraryField {
@@ -31,12 +33,23 @@ fn extreme_words_give_what_k256_does() {
     let check = |ours: Field, theirs: LibraryField| assert_eq!(ours.to_bytes(), *theirs.to_bytes());
     for &(a, their_a) in &numbers {
         assert_eq!(a.is_zero_vartime(), bool::from(their_a.is_zero()));
-        check(a.inverse(), their_a.invert().unwrap_or(LibraryField::ZERO));
         for &(b, their_b) in &numbers {
             assert_eq!([plain::product(&a.0, &b.0), plain::difference(a.0, b.0)], [a.times(&b).0, (a - b).0]);
             check(a.times(&b), their_a * their_b);
             check(a - b, their_a + their_b.negate(1));
         }
+    }
+}
+
+#[test]
+fn inverses_are_those_of_k256() {
+    let powers = std::iter::successors(Some(Field::ONE), |power| Some(*power - -*power)).take(800);
+    let near = powers.flat_map(|power| [power, -power, power - Field::ONE, power.inverse()]);
+    let mixed =
+        std::iter::successors(Some(Field([FOLD; 4])), |it| Some(it.times(it) - Field::ONE)).take(50_000);
+    for number in extreme_numbers().into_iter().map(|it| it.0).chain(near).chain(mixed) {
+        let expected = by_library(&number.0, 64).invert().unwrap_or(LibraryField::ZERO).to_bytes();
+        assert_eq!([number.inverse(), number.inverse_vartime()].map(Field::to_bytes), [expected.0; 2]);
     }
 }
 

@@ -5,8 +5,8 @@
 
 use std::arch::asm;
 
+use super::field::{FOLD, Words};
 use super::plain;
-use super::plain::{FOLD, Words};
 
 /// Adds `rdx` times four words to a sum of four words, and sets the sum's fifth. `mulx` leaves the carry alone.
 #[rustfmt::skip]
@@ -76,4 +76,12 @@ pub fn difference([mut a0, mut a1, mut a2, mut a3]: Words, b: Words) -> Words {
         );
     }
     [a0, a1, a2, a3]
+}
+
+/// Hides from the compiler that a mask has only two values, or it might branch. Unlike `black_box`, it costs nothing.
+#[inline(always)]
+pub fn opaque(mut mask: i64) -> i64 {
+    // SAFETY: it has no instruction.
+    unsafe { asm!("/* {} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags)) };
+    mask
 }

@@ -222,8 +222,7 @@ mod tests {
     use std::array::from_fn;
 
     use super::*;
-    use crate::affine::field::LibraryField;
-    use crate::affine::tests::{by_library, extreme_numbers};
+    use crate::affine::tests::{LibraryField, by_library, extreme_numbers};
 
     #[test]
     fn extreme_limbs_give_what_k256_does() {
