@@ -16,22 +16,30 @@ use zeroize::Zeroizing;
 use crate::wire::encoded_as_bytes;
 
 /// A point on the curve, and never the point at infinity: that is `None`, wherever it can occur.
+///
+/// It is kept as bytes that libsecp256k1 has made or checked, since most points are only hashed, sent or given to `eightfold`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Point(pub PublicKey);
+pub(crate) struct Point(Xy);
 
 encoded_as_bytes!(Point, "a point on the curve");
 
 impl Point {
     /// `x ‖ y`. Twice the compressed size, but reading it needs no square root.
     pub fn to_bytes(self) -> [u8; 64] {
-        let [_, bytes @ ..] = self.0.serialize_uncompressed();
-        bytes
+        self.0
     }
 
     pub fn from_bytes(bytes: &[u8; 64]) -> Option<Self> {
-        let mut tagged = [4; 65];
-        tagged[1..].copy_from_slice(bytes);
-        PublicKey::from_slice(&tagged).ok().map(Self)
+        parse(bytes).map(|_| Self(*bytes))
+    }
+
+    pub fn from_key(key: PublicKey) -> Self {
+        let [_, bytes @ ..] = key.serialize_uncompressed();
+        Self(bytes)
+    }
+
+    pub fn to_key(self) -> PublicKey {
+        parse(&self.0).expect("it was checked when it was made")
     }
 
     pub fn generator() -> Self {
@@ -39,31 +47,37 @@ impl Point {
     }
 
     pub fn compressed(self) -> [u8; 33] {
-        self.0.serialize()
+        let mut bytes = [2 + u8::from(self.has_odd_y()); 33];
+        bytes[1..].copy_from_slice(&self.x());
+        bytes
     }
 
     pub fn x(self) -> [u8; 32] {
-        let [_, x @ ..] = self.compressed();
-        x
+        bytemuck::cast::<_, [[u8; 32]; 2]>(self.0)[0]
     }
 
     pub fn x_only(self) -> XOnlyPublicKey {
-        self.0.x_only_public_key().0
+        self.to_key().x_only_public_key().0
     }
 
     pub fn has_odd_y(self) -> bool {
-        self.compressed()[0] == 3
+        self.0[63] % 2 == 1
+    }
+
+    /// This point or its opposite: the one that BIP 340 means by its x.
+    pub fn with_even_y(self) -> Self {
+        if self.has_odd_y() { Self::from_key(self.to_key().negate(SECP256K1)) } else { self }
     }
 
     pub fn sum<'a>(points: impl IntoIterator<Item = &'a Point>) -> Option<Self> {
-        let points: Vec<_> = points.into_iter().map(|point| &point.0).collect();
-        PublicKey::combine_keys(&points).ok().map(Self)
+        let keys: Vec<_> = points.into_iter().map(|point| point.to_key()).collect();
+        PublicKey::combine_keys(&Vec::from_iter(&keys)).ok().map(Self::from_key)
     }
 
     /// Multiplies by a public scalar, in variable time.
     pub fn times(self, scalar: &Scalar) -> Option<Self> {
         let scalar = secp256k1::Scalar::from_be_bytes(scalar.to_bytes().into()).ok()?;
-        self.0.mul_tweak(SECP256K1, &scalar).ok().map(Self)
+        self.to_key().mul_tweak(SECP256K1, &scalar).ok().map(Self::from_key)
     }
 
     pub fn to_affine(self) -> AffinePoint {
@@ -83,6 +97,13 @@ impl Point {
         bytes[32..].copy_from_slice(&point.y());
         Self::from_bytes(&bytes)
     }
+}
+
+/// It refuses a coordinate of p or more, so a point has only one form.
+fn parse(point: &Xy) -> Option<PublicKey> {
+    let mut tagged = [4; 65];
+    tagged[1..].copy_from_slice(point);
+    PublicKey::from_slice(&tagged).ok()
 }
 
 /// A scalar that may be published.
@@ -135,12 +156,12 @@ impl SecretScalar {
 
     /// This scalar times the generator; `None` for zero.
     pub fn public(&self) -> Option<Point> {
-        self.with_key(|key| Point(PublicKey::from_secret_key(SECP256K1, key)))
+        self.with_key(|key| Point::from_key(PublicKey::from_secret_key(SECP256K1, key)))
     }
 
     /// This scalar times `point`; `None` for zero.
     pub fn times(&self, point: Point) -> Option<Point> {
-        let product = self.with_key(|key| secp256k1::ecdh::shared_secret_point(&point.0, key))?;
+        let product = self.with_key(|key| secp256k1::ecdh::shared_secret_point(&point.to_key(), key))?;
         Point::from_bytes(&Zeroizing::new(product))
     }
 

@@ -52,7 +52,7 @@ fn extreme_points() -> Vec<Point> {
     prime[27..].copy_from_slice(&[0xfe, 0xff, 0xff, 0xfc, 0x2f]);
     let with_last_byte = |mut x: [u8; 32], last| {
         x[31] = last;
-        XOnlyPublicKey::from_slice(&x).ok().map(|x| Point(x.public_key(Parity::Even)))
+        XOnlyPublicKey::from_slice(&x).ok().map(|x| Point::from_key(x.public_key(Parity::Even)))
     };
     (0..prime[31]).flat_map(|last| [[0; 32], prime].map(|x| with_last_byte(x, last))).flatten().collect()
 }

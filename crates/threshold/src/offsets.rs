@@ -48,5 +48,5 @@ pub fn find_offsets(keys: &[[u8; 32]], max: u32, sought: &[[u8; 32]]) -> Vec<Opt
 fn lift(x: &[u8; 32]) -> Option<Point> {
     let mut compressed = [2; 33];
     compressed[1..].copy_from_slice(x);
-    PublicKey::from_slice(&compressed).ok().map(Point)
+    PublicKey::from_slice(&compressed).ok().map(Point::from_key)
 }

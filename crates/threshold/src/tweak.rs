@@ -43,13 +43,12 @@ impl TweakedKey {
             return vec![self; offsets.len()];
         }
         let negate = self.point.has_odd_y();
-        let even = if negate { Point(self.point.0.negate(secp256k1::SECP256K1)) } else { self.point };
         let key = |(sum, offset): (Option<Point>, &u32)| Self {
             point: sum.expect("no threshold key is a small multiple of the generator"),
             negated: self.negated != negate,
             tweak: PublicScalar(Scalar::from(*offset) + self.public_part()),
         };
-        SMALL.add_each(even, offsets).into_iter().zip(offsets).map(key).collect()
+        SMALL.add_each(self.point.with_even_y(), offsets).into_iter().zip(offsets).map(key).collect()
     }
 
     /// Whether shares are negated in a signature under this key's x-only form: `g · gacc = −1`.

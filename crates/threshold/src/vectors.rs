@@ -43,7 +43,7 @@ pub fn array<const N: usize>(text: &str) -> [u8; N] {
 }
 
 pub fn point(text: &str) -> Option<Point> {
-    PublicKey::from_slice(&hex::decode(text).ok()?).ok().map(Point)
+    PublicKey::from_slice(&hex::decode(text).ok()?).ok().map(Point::from_key)
 }
 
 /// A "generator" that always gives the same bytes, such as a vector's auxiliary ones.
@@ -105,7 +105,7 @@ fn bip341_output_keys() {
         let internal: XOnlyPublicKey = text(&case["given"]["internalPubkey"]).parse().unwrap();
         let expected = &case["intermediary"];
         for parity in [Parity::Even, Parity::Odd] {
-            let internal = Point(internal.public_key(parity));
+            let internal = Point::from_key(internal.public_key(parity));
             let output = if let Some(root) = expected["merkleRoot"].as_str() {
                 let tweak = tagged_hash("TapTweak", &[&internal.x(), &array::<32>(root)]);
                 TweakedKey::untweaked(internal).tweaked(&tweak, true)

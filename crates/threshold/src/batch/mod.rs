@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use eightfold::{Job, Processor};
 use k256::{AffinePoint, ProjectivePoint, Scalar, elliptic_curve::point::AffineCoordinates};
-use secp256k1::{PublicKey, SECP256K1, XOnlyPublicKey, schnorr::Signature};
+use secp256k1::{PublicKey, XOnlyPublicKey, schnorr::Signature};
 
 use crate::{
     Arithmetic,
@@ -37,8 +37,7 @@ pub struct Claim {
 impl Claim {
     /// One whose key is at hand as a point, which saves a square root.
     pub(crate) fn by(key: Point, message: [u8; 32], signature: Signature) -> Self {
-        let even = if key.has_odd_y() { Point(key.0.negate(SECP256K1)) } else { key };
-        let [x, y] = bytemuck::cast(even.to_bytes());
+        let [x, y] = bytemuck::cast(key.with_even_y().to_bytes());
         Self { key: x, message, signature, hints: Hints([y, [0; 32]]) }
     }
 }
@@ -160,7 +159,7 @@ fn hinted(x: &[u8; 32], hint: &[u8; 32]) -> Option<AffinePoint> {
 fn lift(x: &[u8; 32]) -> Option<AffinePoint> {
     let mut compressed = [2; 33];
     compressed[1..].copy_from_slice(x);
-    Some(Point(PublicKey::from_slice(&compressed).ok()?).to_affine())
+    Some(Point::from_key(PublicKey::from_slice(&compressed).ok()?).to_affine())
 }
 
 #[cfg(test)]

@@ -47,7 +47,7 @@ impl Context {
     }
 
     pub(super) fn encryption_key(&self, member: MemberIndex) -> Option<Point> {
-        self.encryption_keys.get(usize::from(member)).map(|key| Point(key.public_key(Parity::Even)))
+        self.encryption_keys.get(usize::from(member)).map(|key| Point::from_key(key.public_key(Parity::Even)))
     }
 
     /// What proofs and pads name it by.

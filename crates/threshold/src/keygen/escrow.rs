@@ -199,7 +199,7 @@ impl Escrow {
         let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
         sealed_rounds(&self.challenge).into_iter().zip(&self.sealed).find_map(|(number, round)| {
             let round_key =
-                Point(XOnlyPublicKey::from_slice(&round.round_key).ok()?.public_key(Parity::Even));
+                Point::from_key(XOnlyPublicKey::from_slice(&round.round_key).ok()?.public_key(Parity::Even));
             let pad = subject.pad(number, me, &round.round_key, secret.scalar().times(round_key)?);
             let share = SecretScalar::new(round.ciphertexts.get(place)?.0 - pad.expose());
             committed.commits_to(me, &share).then_some(share)

@@ -79,7 +79,7 @@ impl GroupKey {
             output: TweakedKey::taproot(finite(&internal)?).ok_or(DeriveError::Degenerate)?,
             verification_shares: images
                 .iter()
-                .map(|image| Ok(image.ok_or(DeriveError::Degenerate)?.0))
+                .map(|image| Ok(image.ok_or(DeriveError::Degenerate)?.to_key()))
                 .collect::<Result<_, _>>()?,
         })
     }
@@ -131,7 +131,7 @@ impl GroupKey {
     }
 
     pub(crate) fn verification_share(&self, member: MemberIndex) -> Option<Point> {
-        self.verification_shares.get(usize::from(member)).copied().map(Point)
+        self.verification_shares.get(usize::from(member)).copied().map(Point::from_key)
     }
 
     pub(super) fn share_proof_message(&self, member: MemberIndex, extra: &[u8]) -> [u8; 32] {
@@ -187,10 +187,10 @@ mod uncompressed {
     use super::{Deserialize, Point, PublicKey};
 
     pub fn serialize<S: Serializer>(keys: &[PublicKey], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(keys.iter().copied().map(Point))
+        serializer.collect_seq(keys.iter().copied().map(Point::from_key))
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<PublicKey>, D::Error> {
-        Ok(Vec::<Point>::deserialize(deserializer)?.into_iter().map(|point| point.0).collect())
+        Ok(Vec::<Point>::deserialize(deserializer)?.into_iter().map(Point::to_key).collect())
     }
 }

@@ -80,7 +80,7 @@ impl Combining {
         Ok(Some(GroupKey {
             threshold: context.threshold,
             transcript_hash: self.transcript_hash,
-            verification_shares: self.verification_shares.iter().map(|point| point.0).collect(),
+            verification_shares: self.verification_shares.iter().map(|point| point.to_key()).collect(),
             ..*old.ok_or(DeriveError::OtherKey)?
         }))
     }

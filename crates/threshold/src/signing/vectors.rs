@@ -99,12 +99,13 @@ impl<'a> Case<'a> {
         }
         // The largest committees list only the shares that sign, and those stand in for the rest.
         let committee = list(&self.group["pubshares"]).iter().cycle().take(number(&self.group["n"]));
-        let mut verification_shares: Vec<_> = committee.map(|key| point(text(key)).unwrap().0).collect();
+        let mut verification_shares: Vec<_> =
+            committee.map(|key| point(text(key)).unwrap().to_key()).collect();
         for (index, (signer, key)) in self.signers().into_iter().zip(self.many("pubshare")).enumerate() {
             let key =
                 point(key).ok_or(refusal(&format!("The pubshare at index {index} is not a valid point.")))?;
             if let Some(slot) = verification_shares.get_mut(usize::from(signer)) {
-                *slot = key.0;
+                *slot = key.to_key();
             }
         }
         let threshold = number(&self.group["t"]) as u16;
