@@ -29,6 +29,12 @@ impl Buckets {
         }
     }
 
+    /// Becomes what [`Self::new`] gives, but keeps its memory.
+    pub fn restart(&mut self, count: usize) {
+        self.single.resize(count, Finite::default());
+        (self.has_single, self.waiting) = (vec![false; count], 0);
+    }
+
     #[inline(always)]
     pub fn put(&mut self, bucket: usize, point: Finite) {
         if self.waiting == self.pairs.len() {
@@ -38,11 +44,11 @@ impl Buckets {
     }
 
     /// Each bucket's sum, with `None` for infinity.
-    pub fn sums(mut self) -> Vec<Option<Finite>> {
+    pub fn sums(&mut self) -> Vec<Option<Finite>> {
         while self.waiting > 0 {
             self.add_pairs();
         }
-        self.single.iter().zip(self.has_single).map(|(point, counts)| counts.then_some(*point)).collect()
+        self.single.iter().zip(&self.has_single).map(|(point, counts)| counts.then_some(*point)).collect()
     }
 
     #[cold]
