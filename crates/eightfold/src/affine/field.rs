@@ -3,13 +3,8 @@
 use std::array::from_fn;
 use std::ops::{Neg, Sub};
 
-use super::{inverse, plain, steps};
-
-/// 2^256 − p, which is what a carry out of the last word is worth.
-pub(super) const FOLD: u64 = 0x1_0000_03d1;
-
-/// Lowest word first.
-pub(super) type Words = [u64; 4];
+use super::plain::{self, FOLD, Words};
+use super::steps;
 
 /// Any number below 2^256. So the numbers below 2^256 − p have two forms.
 #[derive(Clone, Copy, Default)]
@@ -46,16 +41,6 @@ impl Field {
     #[cfg(target_arch = "x86_64")]
     pub(super) fn may_equal_vartime(&self, other: &Self) -> bool {
         matches!(self.0[2] ^ other.0[2], 0 | u64::MAX)
-    }
-
-    /// The inverse, and zero for zero.
-    pub fn inverse(self) -> Self {
-        inverse::of::<false>(self)
-    }
-
-    /// The same, for a public number.
-    pub fn inverse_vartime(self) -> Self {
-        inverse::of::<true>(self)
     }
 
     /// The product. It reads both factors where they are, which an operator on values would not.

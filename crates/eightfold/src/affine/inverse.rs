@@ -4,8 +4,8 @@
 
 use std::array::from_fn;
 
-use super::field::{FOLD, Field, Words};
-use super::{plain, steps::opaque};
+use super::plain::{self, FOLD, Words};
+use super::{Field, steps::opaque};
 
 /// So many steps depend only on the lowest word of `f` and of `g`.
 const STEPS: usize = 62;
@@ -19,8 +19,20 @@ const HALVINGS: Field =
 /// A signed number in limbs of 62 bits, lowest first. Only the last may be negative.
 type Limbs = [i64; 5];
 
-/// The inverse, and zero for zero. Unless it `MAY_STOP` as soon as it is done, no value picks a branch or an address.
-pub fn of<const MAY_STOP: bool>(x: Field) -> Field {
+impl Field {
+    /// The inverse, and zero for zero.
+    pub fn inverse(self) -> Self {
+        inverse::<false>(self)
+    }
+
+    /// The same, for a public number.
+    pub fn inverse_vartime(self) -> Self {
+        inverse::<true>(self)
+    }
+}
+
+/// Unless it `MAY_STOP` as soon as it is done, no value picks a branch or an address.
+fn inverse<const MAY_STOP: bool>(x: Field) -> Field {
     let (mut f, mut g) =
         (limbs([FOLD.wrapping_neg(), u64::MAX, u64::MAX, u64::MAX]), limbs(plain::reduced(x.0)));
     // Modulo p, `f` and `g` are `x·scale` times these.

@@ -4,7 +4,11 @@
 pub use std::convert::identity as opaque;
 use std::hint::black_box;
 
-use super::field::{FOLD, Words};
+/// 2^256 − p, which is what a carry out of the last word is worth.
+pub(super) const FOLD: u64 = 0x1_0000_03d1;
+
+/// Lowest word first.
+pub(super) type Words = [u64; 4];
 
 /// `a·b` modulo p.
 #[cfg_attr(target_arch = "x86_64", cold, inline(never))]

@@ -1,7 +1,7 @@
 use k256::elliptic_curve::{hazmat::FieldArithmetic, point::DecompressPoint};
 use k256::{ProjectivePoint, Secp256k1};
 
-use super::field::FOLD;
+use super::plain::FOLD;
 use super::*;
 
 pub(super) type LibraryField = <Secp256k1 as FieldArithmetic>::FieldElement;

@@ -5,8 +5,7 @@
 
 use std::arch::asm;
 
-use super::field::{FOLD, Words};
-use super::plain;
+use super::plain::{self, FOLD, Words};
 
 /// Adds `rdx` times four words to a sum of four words, and sets the sum's fifth. `mulx` leaves the carry alone.
 #[rustfmt::skip]
