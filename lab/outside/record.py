@@ -48,6 +48,8 @@ class Record:
     events: list[dict]
     epoch_of: dict[bytes, dict]
     signed: list
+    # If not, a first volume that ends with no vote is an error.
+    judges_ends_by_size = False
 
     def __init__(self, rows: Rows) -> None:
         self.rows, (self.setup,), self.requests = rows, rows["setup"], rows["request"]
@@ -68,7 +70,7 @@ class Record:
     def export(self) -> tuple[list, dict]:
         if not self.rows["log"]:
             return [], {}
-        unchanged = bulletin.no_change(self.genesis["rules"], self.genesis["replicas"])
+        unchanged = bulletin.no_change(self.genesis["rules"], self.genesis["replicas"]) if self.judges_ends_by_size else b""
         return bulletin.read_export(self.rows["log"][0]["hex"], self.federation, self.replicas, unchanged)
 
     @cached_property
