@@ -10,7 +10,8 @@ Each numbered file records one decision: the problem, the options with their fig
 |---|---|---|---|
 | 1 | [Signing](01-signing-scheme.md) | We wrote our own FROST3, because the libraries cost 3 to 160 times as much. | Yes |
 | 2 | [Curve arithmetic](02-curve-arithmetic.md) | We multiply eight points at a time where the processor can, and check in batches where it cannot. | Yes; 65 adds other processors |
-| 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. | Yes |
+| 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. | Yes; 92 adds AVX2 |
+| 92 | [Four additions at a time](92-four-additions-at-a-time.md) | Additions by AVX2 and our own inversion take a quarter off a signature without IFMA. | Yes |
 | 3 | [Key generation](03-key-generation.md) | Dealings go on the log, anyone can judge a complaint, and absent members' shares are escrowed. | Yes |
 | 4 | [Operators and their keys](04-operators-and-keys.md) | Whatever leads to a signature reads the certified log, and signers' key files expire. | Yes |
 | 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. | Yes |
