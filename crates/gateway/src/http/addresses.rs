@@ -7,8 +7,8 @@ use federation::{AddressNumber, Position, Sequence};
 use super::{
     Shared,
     cursor::Cursor,
-    extract::{Body, Present, Query, Segments, page_size},
-    withdrawals::{DEFAULT_PAGE, decide},
+    extract::{Body, DEFAULT_PAGE, Present, Query, Segments, page_size},
+    requests::decide,
 };
 use crate::{index::Decision, problem::Fault, view::View};
 

@@ -7,8 +7,7 @@ use federation::{RequestId, Sequence};
 
 use super::{
     cursor::Cursor,
-    extract::{Present, Query, page_size},
-    withdrawals::DEFAULT_PAGE,
+    extract::{DEFAULT_PAGE, Present, Query, page_size},
 };
 use crate::{
     answers::funds,
