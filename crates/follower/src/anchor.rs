@@ -4,13 +4,13 @@
 //! So a sound member vouches for one branch, whatever the replicas do, and two branches cannot both be
 //! [confirmed](crate::tally) or both spend a coin. [`Guard`] decides, and does no I/O.
 
-use std::{fs, io, path::Path};
+use std::{fs, path::Path};
 
 use bulletin::{Fork, Hash};
 use federation::Position;
 use sha2::{Digest, Sha256};
 
-use crate::{Error, Federation};
+use crate::{Error, Federation, files::if_there};
 
 /// A block of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,10 +83,7 @@ const OLD_SLOT_BYTES: usize = 4096;
 /// The anchor that such a release has left in this data folder.
 pub fn inherited(data_dir: &Path) -> Result<Option<Anchor>, Error> {
     let path = data_dir.join(OLD_FILE);
-    let bytes = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        read => read.map_err(|error| Error::file(&path, error))?,
-    };
+    let Some(bytes) = if_there(&path, fs::read(&path))? else { return Ok(None) };
     let anchor = bytes.chunks(OLD_SLOT_BYTES).filter_map(decode_old).max_by_key(|anchor| anchor.position);
     if anchor.is_none() && bytes.iter().any(|byte| *byte != 0) {
         tracing::warn!(path = %path.display(), "the anchor is damaged; carrying on as after a lost disk");

@@ -50,3 +50,11 @@ pub(crate) fn names_in<T: FromStr>(folder: &Path) -> io::Result<Vec<T>> {
     let files = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
     Ok(files.iter().filter_map(|file| file.file_name().to_str()?.parse().ok()).collect())
 }
+
+/// `None` if there is no such file.
+pub(crate) fn if_there<T>(path: &Path, outcome: io::Result<T>) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        outcome => outcome.map(Some).map_err(|error| Error::file(path, error)),
+    }
+}

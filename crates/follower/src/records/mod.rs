@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 
 pub use self::batch::Batch;
 pub(crate) use self::duties::{drop_archived, keep_whole, resupply};
-use crate::{Error, anchor::Anchor};
+use crate::{Error, anchor::Anchor, files::if_there};
 
 pub(crate) const FOLDER: &str = "records";
 /// A segment is read whole, at a start too, so it is closed at about this size.
@@ -308,11 +308,8 @@ fn truncate(path: &Path, bytes: usize) -> io::Result<()> {
 
 /// A folder that is missing has none.
 pub(crate) fn names(folder: &Path) -> Result<Vec<String>, Error> {
-    match fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
-        Ok(files) => Ok(files.iter().filter_map(|file| file.file_name().into_string().ok()).collect()),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-        Err(error) => Err(Error::file(folder, error)),
-    }
+    let files = if_there(folder, fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>))?;
+    Ok(files.iter().flatten().filter_map(|file| file.file_name().into_string().ok()).collect())
 }
 
 fn create_folder(folder: &Path) -> io::Result<()> {

@@ -5,7 +5,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    fs,
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -17,7 +17,7 @@ use rand::seq::IteratorRandom;
 
 use crate::{
     Error,
-    files::{names_in, replace},
+    files::{if_there, names_in, replace},
 };
 
 /// How many pages are compared again at each snapshot.
@@ -116,12 +116,4 @@ impl Pages {
 /// Makes a file or a folder durable, if it is there.
 pub(super) fn sync(path: &Path) -> Result<(), Error> {
     if_there(path, fs::File::open(path).and_then(|file| file.sync_all())).map(drop)
-}
-
-/// `None` if there is no such file.
-fn if_there<T>(path: &Path, outcome: io::Result<T>) -> Result<Option<T>, Error> {
-    match outcome {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some).map_err(|error| Error::file(path, error)),
-    }
 }
