@@ -38,7 +38,7 @@ pub use check::{Promise, Violation, check};
 pub use depositors::{BUSY_ACCOUNTS, Depositors};
 pub use devnet::{Devnet, Options, Role, Rotation};
 pub use history::{Answer, History};
-pub use patience::{PATIENCE, eventually, patiently};
+pub use patience::{PATIENCE, eventually, patiently, poll_every};
 pub use recorder::{LogGrowth, Recorder};
 
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -15,12 +15,21 @@ pub async fn patiently<T>(what: &str, work: impl Future<Output = Result<T>>) -> 
 }
 
 /// Polls, patiently, until `look` finds something.
-pub async fn eventually<T>(what: &str, mut look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
+pub async fn eventually<T>(what: &str, look: impl AsyncFnMut() -> Result<Option<T>>) -> Result<T> {
+    poll_every(POLL, what, look).await
+}
+
+/// The same with another pause between looks.
+pub async fn poll_every<T>(
+    pause: Duration,
+    what: &str,
+    mut look: impl AsyncFnMut() -> Result<Option<T>>,
+) -> Result<T> {
     let poll = async {
         loop {
             match look().await? {
                 Some(found) => return Ok(found),
-                None => tokio::time::sleep(POLL).await,
+                None => tokio::time::sleep(pause).await,
             }
         }
     };

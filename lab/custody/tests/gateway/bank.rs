@@ -98,13 +98,5 @@ pub fn somebody() -> Address {
 }
 
 pub async fn eventually<T>(what: &str, look: impl AsyncFn() -> Option<T>) -> Result<T> {
-    let found = async {
-        loop {
-            match look().await {
-                Some(found) => return Ok(found),
-                None => tokio::time::sleep(Duration::from_millis(25)).await,
-            }
-        }
-    };
-    harness::patiently(what, found).await
+    harness::poll_every(Duration::from_millis(25), what, async || Ok(look().await)).await
 }

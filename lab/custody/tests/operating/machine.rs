@@ -7,25 +7,18 @@ use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
+use harness::{PATIENCE, poll_every};
 use serde_json::Value;
 use tokio::process::{Child, Command};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 
 use crate::documents;
 
 const LAB_BINARY: &str = env!("CARGO_BIN_EXE_custody");
-const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Polls until `attempt` gives something.
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = attempt().await {
-            return found;
-        }
-        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
-        sleep(Duration::from_millis(100)).await;
-    }
+    poll_every(Duration::from_millis(100), what, async || Ok(attempt().await)).await.unwrap()
 }
 
 /// The last word of the first line that starts with `label`.
