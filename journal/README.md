@@ -153,5 +153,6 @@ Each numbered file records one decision: the problem, the options with their fig
 |---|---|---|---|
 | 32 | [Production and the lab](32-production-and-the-lab.md) | `crates/` holds only what runs where real coins are held, and CI checks that its binary has no lab code and no test hook. | Yes |
 | 81 | [Three more crates](81-three-crates.md) | The client, the replica and the audit have a crate each. Production code stays 10,000 lines over its target. | Yes |
+| 96 | [Cycles and copies](96-cycles-and-copies.md) | Twelve import cycles are broken by moving items. The two fair queues stay, since they differ. | Yes |
 | 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. | Yes |
 | 85 | [The shorter guides](85-the-shorter-guides.md) | Each page serves one reader, and leaves out what the program itself says. | Yes |
