@@ -131,6 +131,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. | Yes |
 | 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. | Yes |
 | 86 | [The hard case on real machines](86-the-hard-case-on-real-machines.md) | One host cannot show what limits the hard case, so each node gets a machine. | Yes |
+| 90 | [A third turn, and steady quorums](90-a-third-turn.md) | Batches wait for turns while signers stand idle, but the log's own stall sets the worst wait. Two cures are a patch. | Yes |
 | [88](88-built-and-left-out.md) | Built, and left out | Early signers, a quicker restart and fewer pings, as patches | Not in |
 
 ## Testing

@@ -178,6 +178,7 @@ The costs here are summaries, and most have not been measured.
 | 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
 | 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open | |
 | 288 | [Replicas that have all lost their disks found a rival log](288-emptied-replicas-found-a-rival-log.md) | partly fixed | A stranger can make a founding wait for t signers. |
+| 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | open | |
 
 ## What the fixes cost together
 
