@@ -179,6 +179,8 @@ The costs here are summaries, and most have not been measured.
 | 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open | |
 | 288 | [Replicas that have all lost their disks found a rival log](288-emptied-replicas-found-a-rival-log.md) | partly fixed | A stranger can make a founding wait for t signers. |
 | 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | open | |
+| 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
+| 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
 
 ## What the fixes cost together
 
