@@ -24,6 +24,6 @@ It kept every promise and refused none of 8,787 requests. **The wait was 1,201 m
 - **Processors limit neither figure.** The longest wait came 40 s after the loss, and not at it. Without its leader the log is slow, and a batch that misses a block waits up to 370 ms for the next.
 - **The log probably limits the sweep.** A block plans eight reshapes, and [3.7 blocks a second](71-the-hard-case.md#the-result) then allow 4,900 coins a second, which fits.
 
-[Planning 32 in a block](86-more-reshapes.patch) should lift that limit. It passes the duties' tests and the seeds, but four tests of the state machine fail with it. We have neither examined those nor timed it, so it is out.
+Planning 32 in every block failed four tests of the state machine. [Entry 89](89-a-shorter-sweep.md) explains those, and has the rule that went in.
 
 **Still unanswered:** no machine was destroyed, and one run shows no spread.

@@ -133,6 +133,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 86 | [The hard case on real machines](86-the-hard-case-on-real-machines.md) | One host cannot show what limits the hard case, so each node gets a machine. | Yes |
 | 90 | [A third turn, and steady quorums](90-a-third-turn.md) | Batches wait for turns while signers stand idle, but the log's own stall sets the worst wait. Two cures are a patch. | Yes |
 | [88](88-built-and-left-out.md) | Built, and left out | Early signers, a quicker restart and fewer pings, as patches | Not in |
+| 89 | [A shorter sweep](89-a-shorter-sweep.md) | A slower block plans more reshapes, and busy signers ping less and pass through their duties less often. | Yes |
 
 ## Testing
 
