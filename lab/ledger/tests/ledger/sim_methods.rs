@@ -2,12 +2,32 @@
 
 use std::time::Duration;
 
-use bitcoin::{FeeRate, OutPoint};
+use bitcoin::consensus::encode::deserialize_hex;
+use bitcoin::{FeeRate, OutPoint, Transaction};
 use chain::{Client, Error, code};
 use futures::future::{join_all, try_join_all};
 use ledger::Wallet;
+use serde_json::{Value, json};
 
 use crate::served::Served;
+
+#[tokio::test]
+async fn the_faucet_takes_an_address_in_place_of_a_script() {
+    let served = Served::start();
+    let (sim, wallet) = (served.sim(), Wallet::new(1));
+    let pay = async |output: Value| sim.client().call::<Value>("sim_pay", json!([[output]])).await;
+
+    let paid = pay(json!({ "address": wallet.address(), "amount": 7_000 })).await.unwrap();
+    let paid: Transaction = deserialize_hex(paid["hex"].as_str().unwrap()).unwrap();
+    assert_eq!(paid.output[0], wallet.output(7_000));
+    for (output, refusal) in [
+        (json!({ "amount": 7_000 }), code::INVALID_PARAMETER),
+        (json!({ "address": wallet.address(), "script": "51", "amount": 7_000 }), code::INVALID_PARAMETER),
+        (json!({ "address": "bcrt1nothing", "amount": 7_000 }), code::NOT_FOUND),
+    ] {
+        assert_eq!(pay(output).await.unwrap_err().code(), Some(refusal));
+    }
+}
 
 #[tokio::test]
 async fn the_faucet_pays_in_order_and_only_what_is_broadcast_is_recorded() {

@@ -18,7 +18,7 @@ const MAX_TRANSACTIONS: usize = 20_000;
 
 pub async fn from_mempool(node: &Node, params: Params<'_>) -> Answer {
     let count: u32 = params.required("nblocks")?;
-    let reward = reward(&params.required::<String>("address")?)?;
+    let reward = script_of(&params.required::<String>("address")?)?;
     if count > MAX_BLOCKS {
         return Err(error(code::INVALID_PARAMETER, format!("At most {MAX_BLOCKS} blocks at a time")));
     }
@@ -31,7 +31,7 @@ pub async fn from_mempool(node: &Node, params: Params<'_>) -> Answer {
 
 pub async fn from_list(caller: &Caller, params: Params<'_>) -> Answer {
     let node = &caller.node;
-    let reward = reward(&params.required::<String>("output")?)?;
+    let reward = script_of(&params.required::<String>("output")?)?;
     let AtMost::<String, MAX_TRANSACTIONS>(list) = params.required("transactions")?;
     let keep = params.optional("submit")?.unwrap_or(true);
     let txs: Vec<_> =
@@ -79,7 +79,7 @@ pub async fn reorganise(node: &Node, params: Params<'_>, change: fn(BlockHash) -
     Ok(Value::Null)
 }
 
-fn reward(address: &str) -> Result<ScriptBuf, RpcError> {
+pub(super) fn script_of(address: &str) -> Result<ScriptBuf, RpcError> {
     let address = address.parse::<Address<_>>().and_then(|address| address.require_network(Network::Regtest));
     address
         .map(|address| address.script_pubkey())

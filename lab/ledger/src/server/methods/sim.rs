@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
-use super::{Answer, charge};
+use super::{Answer, charge, mining::script_of};
 use crate::model::{FeeMarket, Guards, Rate, faucet};
 use crate::server::node::Node;
 use crate::server::params::{AtMost, Params, error};
@@ -24,15 +24,23 @@ static PAGE_BUILDERS: Semaphore = Semaphore::const_new(2);
 pub async fn pay(node: &Node, params: Params<'_>) -> Answer {
     #[derive(Deserialize)]
     struct Output {
-        script: ScriptBuf,
+        script: Option<ScriptBuf>,
+        address: Option<String>,
         amount: u64,
     }
     let AtMost::<Output, MAX_ITEMS>(outputs) = params.required("outputs")?;
     let broadcast = params.optional("broadcast")?.unwrap_or(true);
-    let outputs =
-        outputs.into_iter().map(|to| TxOut { value: Amount::from_sat(to.amount), script_pubkey: to.script });
+    let output = |to: Output| {
+        let script_pubkey = match (to.script, to.address) {
+            (Some(script), None) => script,
+            (None, Some(address)) => script_of(&address)?,
+            _ => return Err(error(code::INVALID_PARAMETER, "An output needs either a script or an address")),
+        };
+        Ok(TxOut { value: Amount::from_sat(to.amount), script_pubkey })
+    };
+    let outputs = outputs.into_iter().map(output).collect::<Result<_, RpcError>>()?;
     let rate = node.read(|ledger| ledger.fee_estimate());
-    let txs = [block_in_place(|| faucet::pay(rand::random(), outputs.collect(), rate))];
+    let txs = [block_in_place(|| faucet::pay(rand::random(), outputs, rate))];
     if broadcast {
         node.judge(&txs, |ledger, now_us| ledger.send(faucet::USER, &txs[0], Guards::default(), now_us))
             .await?;
