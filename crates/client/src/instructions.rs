@@ -140,7 +140,11 @@ impl fmt::Display for Instructions {
         }
         writeln!(f, "It is credited after {} confirmations.", self.confirmation_depth)?;
         if self.fee > Amount::ZERO {
-            writeln!(f, "An account pays a fee out of it, which is from {} now.", sat(self.fee.to_sat()))?;
+            let fee = sat(self.fee.to_sat());
+            writeln!(
+                f,
+                "An account pays a fee out of it: now {fee} for the least deposit, and more for a larger one."
+            )?;
         }
         if self.seasoning_blocks > 0 {
             writeln!(f, "It can be withdrawn {} blocks after that.", self.seasoning_blocks)?;

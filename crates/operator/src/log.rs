@@ -81,8 +81,8 @@ impl Log {
         let follower =
             Follower::start(&federation, Options { unconfirmed: true, ..Options::default() }).await?;
         let log = Self { state: follower.state(), federation, follower, hash: None };
-        let advice =
-            "after an upgrade, commands need the new release, and need a bookmark from after the change";
+        let advice = "use the release of the rules that `custody status` shows. After an upgrade, commands also \
+                      need a bookmark from after the change, which `custody log bookmark` fetches";
         log.state.volume().rules.check().context(advice)?;
         Ok(log)
     }
