@@ -192,7 +192,15 @@ impl Checker<'_> {
     ) -> Result<Option<Result<Position>>> {
         let cluster = federation.cluster();
         let mut position = if down <= cluster.max_faulty() {
-            federation.live_position().await.map_err(Into::into)
+            match federation.live_position().await {
+                // A founding waits for every replica, so its last operators find a quorum that does not vote.
+                Err(follower::Error::Unproven { .. } | follower::Error::Unreachable)
+                    if down > 0 && federation.volume().number == 0 =>
+                {
+                    return Ok(None);
+                }
+                position => position.map_err(Into::into),
+            }
         } else if down == cluster.replicas.len() && cluster.mirrors.is_empty() {
             return Ok(None);
         } else {

@@ -98,6 +98,12 @@ impl Seven {
             wallets.extend(joined.split_whitespace().filter_map(|word| word.parse::<Address<_>>().ok()));
         }
         for (operator, machine) in machines.iter_mut().enumerate() {
+            if operator == FOUNDERS - 1 && !has_devices {
+                // The last founder can also join while all other replicas wait for its own.
+                let is_last =
+                    async || machine.run(step("join")).await.contains("cannot reach grace").then_some(());
+                eventually("the other replicas to start", is_last).await;
+            }
             let roles = units.start(typed.step("start"), machine);
             assert_eq!(
                 roles,
