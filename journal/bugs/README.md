@@ -174,6 +174,7 @@ The costs here are summaries, and most have not been measured.
 | 260 | [The dashboard gave old answers, and answers to other questions](260-the-dashboard-gave-old-and-foreign-answers.md) | fixed | An open look-up makes up to three reads a second. |
 | 265 | [The log stood still while a replica asked lost peers for a block](265-the-log-waited-on-lost-peers.md) | fixed | A slow peer's first answer may be fetched twice. |
 | 283 | [A storm skipped a rotation, and then mistook the committee](283-a-storm-skipped-a-rotation.md) | fixed | None. |
+| 313 | [The last founder's `join` failed once the others had started](313-the-last-founder-cannot-join.md) | fixed | In the first segment, `config check` only warns of a stalled log while a replica is down. |
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | fixed | The reserve forgoes a little of the smallest deposits' fees at the highest rate. |
 | 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
 | 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open | |
