@@ -3,6 +3,21 @@
 **The problem.** [Entry 83](83-restarts-dust-and-full-blocks.md) left four targets missed or unmeasured: the restart, the dust, the proof at 100 signers and the scan.
 "Quiet" below is a machine of 32 vCPUs that ran nothing else, at `2bedf6c8`. "Busy" is five cores of a host with a load of 50 to 180, often shared by two or three of these runs. Each figure is from one run of `bench growth`, and each run that ended was correct.
 
+## The whole benchmark
+
+The default run, busy, came last, and **narrowly missed three targets that shorter runs had met.** It has 20 million depositors with memos, forty rotations and a million deposits of dust.
+
+| | Target | Found |
+|---|---|---|
+| a signer's peak, MiB | 1,000 | **1,007** |
+| a restart, s | 2 | **2.6**, and 6.0 wiped |
+| dust, MiB | 20 | **21.4**, of which 11.6 were kept |
+| a snapshot, MB | 50 | 9.3, 13.1, 15.2 |
+| the idle log, MB a day | 25 | 12.1 |
+| waits, ms | | p99 108, longest 151, at a snapshot 128 |
+
+No signer had passed 917 MiB at the last snapshot. So the peak came later, probably in the restart or the fetch after the wipe. We have not looked for it.
+
 ## Dust
 
 The state keeps nothing of counted dust, so what a flood costs is the garbage of a full block, which the allocator keeps for four seconds. By reading, and by arithmetic for 22,727 outputs:
@@ -21,14 +36,15 @@ The node's answer, the decoded block, two sets of chunks and the events remain. 
 | entry 83, on three cores, with 600,000 depositors | 28.9 | 14.6 |
 | a build that our edits overtook, so probably with the signer's two changes alone | 16.6 | 5.2 |
 | all four | 17.4 | 4.5 |
-| all four, with 20 million depositors and an address each | 18.1 | 7.8 |
+| all four, with 20 million depositors and an address each | 18.1, 16.1 | 7.8, 5.1 |
+| all four, in the whole benchmark | **21.4** | 11.6 |
 
 **We did not run the old code again,** so part of the gain may be the host's, and the scan's and the settlement's changes show none by themselves. The figure is read where it was, as the flood ends.
 
 ## The restart
 
-Nothing changed since entry 83. With memos it took **1.55 s**, quiet, and a wiped signer 5.5 s. That run's peak was 954 MiB, and a snapshot wrote 11.3 MB. Its longest wait, of 444 ms, is unexplained.
-With an address each it took **7.2 s**, busy, and a wiped signer 12.4 s. The peak was 1,239 MiB and a snapshot 11.4 MB. The p99 wait was 124 ms, and the longest at a snapshot 126.
+Nothing changed since entry 83. With memos, one rotation and no dust it took **1.55 s**, quiet, and a wiped signer 5.5 s. That run's peak was 954 MiB, and a snapshot wrote 11.3 MB. Its longest wait, of 444 ms, is unexplained.
+With an address each it took **7.2 s**, busy, and a wiped signer 12.4 s. The peak was 1,239 MiB and a snapshot 11.4 MB. The p99 wait was 124 ms, and the longest at a snapshot 126. A second run gave 7.7 s, 15.1 s, 1,225 MiB, 11.5 MB, 111 ms and 120 ms.
 
 ## The proof at 100 signers
 
@@ -54,9 +70,9 @@ Tests are in `lab/custody/tests` unless a crate is named.
 
 | Ten years | Seen in |
 |---|---|
-| memory, snapshots, restart, proof, and dust that is still listed | above |
+| memory, snapshots, restart, proof, and dust that is still listed | above. **No one run met all of them** |
 | the same with an address each, and no owners in a snapshot | above; `federation`'s `pages.rs` |
-| an idle log of 25 MB a day | [entry 62](62-bounded-disks.md), with 4 and 16 signers. **By its arithmetic 100 signers miss it** |
+| an idle log of 25 MB a day | [entry 62](62-bounded-disks.md), with 4 and 16 signers. **By its arithmetic 100 signers miss it**. Runs with `--idle-seconds 1` read 76 to 80, and 1,250 at 100 signers, since they scale up a ledger block |
 | disks that the operator bounds | entry 62, at 800 withdrawals a second; `gateway/pruning.rs` |
 | a library for any store, and no I/O in the state machine | [entry 61](61-pages.md): pages are plain files, so there is no new store |
 | an empty disk catches up amid payouts, and no snapshot shows in the waits | above |
