@@ -144,6 +144,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. | Yes |
 | 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. | Yes |
 | 82 | [One outside checker](82-one-outside-checker.md) | Two Python checkers share one command, one devnet and one reader of the record. | Yes |
+| 95 | [A second reading](95-a-second-reading.md) | The late changes were read by a model that wrote none. A looser fault test was refused. | Yes |
 | 94 | [The check from outside](94-the-check-from-outside.md) | CI keeps the time limits of the calm profile, since a version without them is less strict. New seeds found two faults of the checker. | Yes |
 | 53 | [Checking the new fees](53-checking-the-new-fees.md) | Both checkers know hooks, parts and sponsors, and turning prices on everywhere excuses no new refusal. | Yes |
 | 66 | [Rare failures of the log](66-rare-failures-of-the-log.md) | Random pauses of single threads found a deadlock that plain repeats had missed. | Yes |

@@ -182,6 +182,7 @@ The costs here are summaries, and most have not been measured.
 | 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | open | |
 | 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
+| 323 | [The simulator counts a wait that P4 excludes](323-a-wait-behind-an-undone-split.md) | open | |
 
 ## What the fixes cost together
 
