@@ -1,4 +1,4 @@
-//! Holds the sweep's thread back while a payout is being signed on a busy host.
+//! Holds the sweep's thread back while a payout is being signed.
 //!
 //! A payout needs a processor in every member of a quorum, several times over. Members learn of it together, so their sweeps
 //! all stop together, which rests that each takes by itself cannot do (journal/72-a-hundred-on-one-host.md).
@@ -8,11 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The thread may wait here for this many times as long as it has rested. So on an idle host it never does, and no stream of
-/// payouts can starve it.
-const WAITS_PER_REST: u32 = 2;
+/// The thread may wait here for this many times as long as it has worked and rested, so no stream of payouts can starve it.
+/// Rests alone would earn too little: a short job waits for its processor before it begins, and then takes no rest
+/// (journal/97-the-last-series.md).
+const WAITS_PER_WORK: u32 = 3;
 /// It can save up this much, which is enough for a payout that needs a second session.
-const MAX_SAVED: Duration = Duration::from_millis(300);
+pub(super) const MAX_SAVED: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Gate {
@@ -29,9 +30,9 @@ impl Gate {
         }
     }
 
-    /// Adds what a `rest` earns to what is `saved`, and spends that for as long as the gate is shut.
-    pub fn pass(&self, saved: &mut Duration, rest: Duration) {
-        *saved = self.wait(MAX_SAVED.min(*saved + WAITS_PER_REST * rest));
+    /// Adds what the time `spent` on the last job earns to what is `saved`, and spends that for as long as the gate is shut.
+    pub fn pass(&self, saved: &mut Duration, spent: Duration) {
+        *saved = self.wait(MAX_SAVED.min(*saved + WAITS_PER_WORK * spent));
     }
 
     /// Returns what is left of the `limit`.
@@ -58,10 +59,12 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_never_rests_saves_nothing() {
+    fn a_thread_saves_only_in_proportion_to_its_work() {
         let mut saved = Duration::ZERO;
         Gate::default().pass(&mut saved, Duration::ZERO);
         assert_eq!(saved, Duration::ZERO);
+        Gate::default().pass(&mut saved, Duration::from_millis(2));
+        assert_eq!(saved, Duration::from_millis(6));
     }
 
     #[test]
