@@ -36,6 +36,7 @@ It also advised against two ways past a failure of `--profile hostile-ledger --l
 | A24, and ends by size (`33fcac4f`, `d8522272`) | Read. | Both are stricter. |
 | Two messages, and the faucet's addresses (`46ea1212`, `fffd92a4`) | Read. | None. |
 | The last founder's join (`8ef7a676`) | Read. | In the first segment, with a replica down and the log stalled, `config check` now warns where it failed. |
+| A sweep earns its stops by working | Read, and not run. | Only the sweep's thread waits. If a near quorum always has a payout unsigned, a sweep can by arithmetic take 4 times as long on an idle host, where it lost nothing before. On a busy one the bound goes from 10 to 16 times. |
 
 ## Runs
 
