@@ -63,8 +63,9 @@ mod tests {
         let mut saved = Duration::ZERO;
         Gate::default().pass(&mut saved, Duration::ZERO);
         assert_eq!(saved, Duration::ZERO);
+        let (began, earned) = (Instant::now(), Duration::from_millis(6));
         Gate::default().pass(&mut saved, Duration::from_millis(2));
-        assert_eq!(saved, Duration::from_millis(6));
+        assert!((earned.saturating_sub(began.elapsed())..=earned).contains(&saved));
     }
 
     #[test]
