@@ -27,3 +27,7 @@ It kept every promise and refused none of 8,787 requests. **The wait was 1,201 m
 Planning 32 in every block failed four tests of the state machine. [Entry 89](89-a-shorter-sweep.md) explains those, and has the rule that went in.
 
 **Still unanswered:** no machine was destroyed, and one run shows no spread.
+
+## The next question
+
+A slow log now [plans more reshapes in a block](89-a-shorter-sweep.md), and no single host can show what that gains. **Does the sweep now meet its 50 s, and do the promises hold when a provider's machines are destroyed as the burst comes?** It takes the same 117 machines.
