@@ -127,12 +127,13 @@ Each numbered file records one decision: the problem, the options with their fig
 | 64 | [Where a payout waits](64-waits.md) | A sweep gets one thread that rests on a busy host, and a payout waits for a poll and not for a silent member. Two long stalls are unexplained. | Partly; 72 changed the sweep's pace |
 | 69 | [A queue of full batches](69-a-queue-of-full-batches.md) | A burst waits for its turns and is not deferred. With a leader lost, the log cannot meet 800 ms. | Yes |
 | 71 | [The hard case](71-the-hard-case.md) | It is correct. A sweep that advances is not stuck, and a long backlog is reviewed seldom. On one host the arithmetic alone rules out 50 s. | Yes |
-| 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. | Yes |
+| 72 | [A hundred signers on one host](72-a-hundred-on-one-host.md) | Long waits are queues of turns. Sweeps that stop together for a payout formed none in three runs. | With 97's limit |
 | 73 | [A steady load](73-steady-load.md) | Gateways keep off the log what the state would only defer, and send no more than its turns have room for. The chain of turns ends near 9,300 a second. | Yes |
 | 77 | [Rules 3, measured against the release](77-rules-3-measured.md) | The default wait and sweep have halved, and every target for them is missed. [Earlier rules' series](77-earlier-series.md) are beside it. | Yes |
 | 86 | [The hard case on real machines](86-the-hard-case-on-real-machines.md) | One host cannot show what limits the hard case, so each node gets a machine. | Yes |
 | 90 | [A third turn, and steady quorums](90-a-third-turn.md) | Batches wait for turns while signers stand idle, but the log's own stall sets the worst wait. Two cures are a patch. | Yes |
 | [88](88-built-and-left-out.md) | Built, and left out | Early signers, a quicker restart and fewer pings, as patches | Not in |
+| 97 | [Sweeps that really give way, and the last series](97-the-last-series.md) | A sweep earns its stops by working, which takes the wait of 100 signers to about 220 ms. It has today's runs. | Yes |
 | 89 | [A shorter sweep](89-a-shorter-sweep.md) | A slower block plans more reshapes, and busy signers ping less and pass through their duties less often. | Yes |
 
 ## Testing
