@@ -26,8 +26,21 @@ It kept every promise and refused none of 8,787 requests. **The wait was 1,201 m
 
 Planning 32 in every block failed four tests of the state machine. [Entry 89](89-a-shorter-sweep.md) explains those, and has the rule that went in.
 
-**Still unanswered:** no machine was destroyed, and one run shows no spread.
+**That left open:** no machine was destroyed, and one run shows no spread.
 
 ## The next question
 
 A slow log now [plans more reshapes in a block](89-a-shorter-sweep.md), and no single host can show what that gains. **Does the sweep now meet its 50 s, and do the promises hold when a provider's machines are destroyed as the burst comes?** It takes the same 117 machines.
+
+Two runs of `aef2ff2e` lost the west 13 to 14 s after activation, and it never came back. **Both kept every promise and refused nothing, and both missed both targets.** The third burst came 5 to 8 s after the loss.
+
+| The west was | Seed | Requests | Wait, ms | Median | Sweep, s | Key, s | Log's longest gap, ms |
+|---|---|---|---|---|---|---|---|
+| cut off | 8602 | 7,344 | 1,888 | 739 | 58.0 | 1.5 | 2,211 |
+| destroyed | 8603 | 7,629 | 1,922 | 703 | 64.4 | 1.6 | 1,935 |
+
+- **Destroying machines cost about as much as cutting them off.**
+- The sweep is 10 to 16 s shorter than before, though the loss came earlier. We do not know what limits it now.
+- **The wait is longer than the first run's.** In each run the slowest request met a gap of 1.5 s in the log: once just after the burst, and once 55 s after the loss. The first run had no gap over 912 ms.
+  **The cause is unknown, and may be a regression:** both [bug 265's fix](78-lost-peers-and-hopeless-views.md) and the further reshapes came between. Other machines ran these, and we did not keep the replicas' logs.
+- Apart from that, the longest wait in each 3 s after the loss was mostly 1,000 to 1,250 ms. So 800 ms needs a log that [skips a lost leader's turns](70-a-lost-leader.md).

@@ -56,3 +56,24 @@ Release builds, two runs at a time on seven cores of a busy host. All but those 
 
 The three failed records were judged again by the mended checker, and were not played again. All three hold, and no falsification goes unnoticed. No run showed a fault of the product.
 In the falsified storms, the longest wait was 21.9 s, of which 20.1 s were outages, and the log's longest stall was 21.7 s, against a limit of 30. Payouts resumed 2.7 to 3.3 s after a power cut.
+
+## The last check
+
+A release build of `aef2ff2e` ran all of these side by side on 32 cores, once each. Only documents and one unit test have changed since. **All 14 held.** Those with a † were not falsified, and in the others no falsification went unnoticed.
+
+| Profile | Seed | Took, s |
+|---|---|---|
+| `heirs`†, 60 s | 8127900 | 535 |
+| `cut`† | 8127901 | 396 |
+| `amnesia`† | 8127902 | 514 |
+| `disks`† | 8127903 | 388 |
+| `market` | 8127904 | 390 |
+| `storm` | 8127905 | 365 |
+| `calm` | 8127906 | 368 |
+| `faults` | 8127907 | 152 |
+| `lean` | 8127908 | 155 |
+| `priced` | 8127909 | 222 |
+| `amended` | 8127910 | 183 |
+| `hostile` | 8127911 | 266 |
+| `--interface`† | | 79 |
+| the `bench handover`† above, which refused none of 4,842 | 8127913 | 90 |

@@ -25,7 +25,7 @@ The patch let a sweep stop only for twice as long as it had rested, and a rest f
 
 ## The options
 
-[97-trials.patch](97-trials.patch) has the switches. They ran in turn, on seeds 9721 to 9724. The last three begin with 300 ms saved, and look before each job.
+[97-trials.patch](97-trials.patch) applies to `11eec7d0`, and has the switches. They ran in turn, on seeds 9721 to 9724. The last three begin with 300 ms saved, and look before each job.
 
 | A sweep may stop for | Wait, ms | Sweep, s |
 |---|---|---|
