@@ -51,3 +51,15 @@ We took the second, since fewer pings gained too little to touch how stand-bys s
 
 **With 128 signers the long waits remain,** and we did not trace them. `bench signing --signers 100 --batch 165` gave 1.15, 1.07 and 1.04 ms at `e98a08ad`.
 One pair with `--network regions` waited 656 ms at `52375878` and 659 at `2bedf6c8`, and swept for 4.7 and 4.8 s.
+
+## Over distance
+
+These runs of `298b76cc` had another machine, whose **other tenants took up to about a fifth of its time.** So they are upper bounds, and cannot rule a regression out. No older code ran beside them.
+
+| Options | Seeds | Wait, ms | Median | Key, s | Sweep, s | Log's longest gap, ms | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| [the hard case](71-the-hard-case.md) | 9741 to 9743 | 3,361; 4,261; 2,431 | 986; 1,000; 804 | 2.1; 2.3; 2.0 | 125; 123; 127 | 2,826; 1,552; 709 | 2,535; 1,978; 1,516 |
+| `--network regions` | the same | 1,635; 748; 742 | 465; 454; 441 | 1.8; 1.2; 1.1 | 9.2; 5.4; 5.2 | 278; 158; 145 | 458; 84; 71 |
+| `--signers 100 --network providers` | 9741 | 2,139 | 608 | 2.2 | 12.6 | 382 | 552 |
+| that, with `--absent 6` | 9742 | 1,886 | 586 | 6.7 | 10.5 | 671 | 357 |
+| `--rate 3000`, with no distance | 9743 | 2,302 | 230 | 0.6 | 8.4 | 133 | 161 |
