@@ -63,3 +63,6 @@ These runs of `298b76cc` had another machine, whose **other tenants took up to a
 | `--signers 100 --network providers` | 9741 | 2,139 | 608 | 2.2 | 12.6 | 382 | 552 |
 | that, with `--absent 6` | 9742 | 1,886 | 586 | 6.7 | 10.5 | 671 | 357 |
 | `--rate 3000`, with no distance | 9743 | 2,302 | 230 | 0.6 | 8.4 | 133 | 161 |
+
+One more hard case had a quiet machine, with 17 s stolen. It had entry 71's seed 7103, which loses the east and a leader of the log. **Its sweep took 68 s against that entry's 84, but its wait 1,685 ms against 1,449.**
+The median was 674 ms, the log's longest gap 794 ms, and the signers' time 1,593 s against 2,031. Those are single runs, and were not in turn.
