@@ -36,14 +36,9 @@ impl Drafts {
         self.folder.join(name)
     }
 
-    /// Makes this draft the output, whole and durably.
+    /// Makes this draft the output: whole, durable and public.
     pub fn publish(&self, draft: &Path) -> Result<(), Error> {
-        let publish = || {
-            fs::File::open(draft)?.sync_all()?;
-            fs::rename(draft, &self.output)?;
-            service::sync_folder(service::folder_of(&self.output))
-        };
-        publish().map_err(|error| Error::file(&self.output, error))
+        Ok(service::disk::publish(draft, &self.output)?)
     }
 }
 
