@@ -1,9 +1,10 @@
 //! States that the last release has really written are taken over whole, and go on. `lab/upgrade/save` has made them.
+//! Those named `from-2-…` were written under rules 2, and have had one block under rules 3.
 
 use bitcoin::{Amount, Network, consensus};
 use federation::{
     Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, accounts::Accounts, deposits::HoldReason,
-    governance::Action, state::BadSnapshot,
+    governance::Action, page::Page, state::BadSnapshot,
 };
 
 use crate::world::World;
@@ -12,12 +13,12 @@ const ALICE: Key = Key([0xa1; 32]);
 const BOB: Key = Key([0xb0; 32]);
 
 /// The chain, the mempool with fee rates and signers, and the market's rate.
-type Ledger = (Vec<Vec<u8>>, Vec<(Vec<u8>, u64, Option<Epoch>)>, u64);
-/// The genesis file, the opening balances, the snapshot, its books, its flights' bytes, and the ledger.
-type Saved = (String, Vec<u8>, Vec<u8>, [u64; 3], Vec<Vec<u8>>, Ledger);
+type Ledger = (Vec<Vec<u8>>, Vec<(Vec<u8>, FeeRate, Option<Epoch>)>, FeeRate);
+/// The genesis file, the opening balances, the snapshot, its pages, its books, its flights' bytes, and the ledger.
+type Saved = (String, Vec<u8>, Vec<u8>, Vec<Vec<u8>>, [u64; 3], Vec<Vec<u8>>, Ledger);
 
 fn load(name: &str) -> (State, Saved) {
-    let bytes = std::fs::read(format!("{}/tests/version-2/{name}.bin", env!("CARGO_MANIFEST_DIR")));
+    let bytes = std::fs::read(format!("{}/tests/version-3/{name}.bin", env!("CARGO_MANIFEST_DIR")));
     let saved: Saved = postcard::from_bytes(&bytes.unwrap()).unwrap();
     let genesis = Genesis::parse(&saved.0).unwrap();
     let accounts = Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &saved.1[..]).unwrap();
@@ -26,22 +27,24 @@ fn load(name: &str) -> (State, Saved) {
 
 /// The books, every flight's bytes and the market's rate must be the same.
 fn take_over(name: &str) -> World {
-    let (opening, (_, _, snapshot, sums, flights, (chain, mempool, market))) = load(name);
-    let state = opening.restore(&snapshot).unwrap();
+    let (opening, (_, _, snapshot, pages, sums, flights, (chain, mempool, market))) = load(name);
+    let state = opening.restore_with(&snapshot, pages.iter().map(|it| Page::new(&it[..])).collect()).unwrap();
     let books = state.books();
     assert_eq!([books.assets(), books.balances, books.liabilities()].map(Amount::to_sat), sums);
     assert!(state.rules() == RULES && state.recount() && books.is_balanced());
     let ours = state.vault().flights().map(|flight| consensus::serialize(&flight.planned.unsigned()));
     assert_eq!(ours.collect::<Vec<_>>(), flights);
-    assert_eq!(state.market_fee_rate(), FeeRate::per_vb(market));
-    assert_eq!(opening.restore(&state.snapshot()).unwrap().snapshot(), state.snapshot());
+    assert_eq!(state.market_fee_rate(), market);
+    assert_eq!(
+        opening.restore_with(&state.snapshot(), state.pages().cloned().collect()).unwrap().snapshot(),
+        state.snapshot()
+    );
 
     let chain = chain.iter().map(|block| consensus::deserialize(block).unwrap()).collect();
-    let pooled = |(bytes, rate, signer): &(Vec<u8>, u64, _)| {
-        (consensus::deserialize(bytes).unwrap(), FeeRate::per_vb(*rate), *signer)
-    };
+    let pooled =
+        |(bytes, rate, signer): &(Vec<u8>, _, _)| (consensus::deserialize(bytes).unwrap(), *rate, *signer);
     let mut world = World::taken_over(state, chain, mempool.iter().map(pooled).collect());
-    world.market = FeeRate::per_vb(market);
+    world.market = market;
     world
 }
 
@@ -65,46 +68,55 @@ fn hand_over(mut world: World) {
 fn payouts_children_and_sweeps_that_were_in_flight_settle() {
     for name in ["flat-fees", "oversized", "with-a-child", "in-mid-sweep"] {
         println!("{name}");
+        let world = take_over(&format!("from-2-{name}"));
+        assert!(world.state.vault().flights().any(|flight| flight.planned.hook().is_none()));
+        hand_over(world);
+    }
+    for name in ["in-mid-sweep", "in-parts"] {
+        println!("{name}");
         let world = take_over(name);
-        assert!(world.state.vault().flights().count() > 0);
-        assert!(world.state.vault().flights().all(|flight| flight.planned.hook().is_none()));
+        assert!(world.state.vault().flights().count() > 1);
         hand_over(world);
     }
 }
 
 #[test]
 fn a_pause_lasts() {
-    let mut world = take_over("paused");
-    assert!(matches!(world.withdraw(50_000), Event::Deferred { .. }));
-    world.vote_to_pause(0..2, false);
-    hand_over(world);
+    for mut world in ["paused", "from-2-paused"].map(take_over) {
+        assert!(matches!(world.withdraw(50_000), Event::Deferred { .. }));
+        world.vote_to_pause(0..2, false);
+        hand_over(world);
+    }
 }
 
 #[test]
 fn a_halt_can_still_be_ended() {
-    let mut world = take_over("halted");
-    let is_on_chain = |height: &u64| {
-        world.state.settled_hash(Height(*height)) == Some(world.chain[*height as usize - 1].block_hash())
-    };
-    let fork = (1..=world.state.settled_height().0).rev().find(is_on_chain).unwrap();
-    let credit = world.balance(ALICE);
-    world.resume(Height(fork));
-    world.advance(20);
-    assert!(credit > 0 && world.balance(ALICE) == credit && world.state.vault().orphans().count() == 0);
-    hand_over(world);
+    for mut world in ["halted", "from-2-halted"].map(take_over) {
+        let is_on_chain = |height: &u64| {
+            world.state.settled_hash(Height(*height)) == Some(world.chain[*height as usize - 1].block_hash())
+        };
+        let fork = (1..=world.state.settled_height().0).rev().find(is_on_chain).unwrap();
+        let credit = world.balance(ALICE);
+        world.resume(Height(fork));
+        world.advance(20);
+        assert!(credit > 0 && world.balance(ALICE) == credit && world.state.vault().orphans().count() == 0);
+        hand_over(world);
+    }
 }
 
 #[test]
 fn a_ceremony_that_the_same_vote_has_started_ends() {
-    let mut world = take_over("rotating");
-    world.finish_ceremony();
-    assert_eq!(world.state.active().unwrap().epoch, Epoch(1));
-    hand_over(world);
+    let mut rotating = take_over("rotating");
+    rotating.finish_ceremony();
+    for world in [rotating, take_over("from-2-rotating")] {
+        assert_eq!(world.state.active().unwrap().epoch, Epoch(1));
+        hand_over(world);
+    }
 }
 
 #[test]
 fn a_block_that_was_only_agreed_is_read_by_the_new_rule_for_memos() {
-    let mut world = take_over("only-agreed");
+    let mut world = take_over("from-2-only-agreed");
     assert_eq!(world.state.agreed_height(), world.state.settled_height());
     world.advance(20);
     let mut reasons: Vec<_> = world.state.held_deposits().map(|held| held.reason as u8).collect();
@@ -119,8 +131,29 @@ fn a_block_that_was_only_agreed_is_read_by_the_new_rule_for_memos() {
 }
 
 #[test]
+fn a_key_that_awaited_its_bequest_is_inherited_and_its_late_deposit_released() {
+    let mut world = take_over("bequeathing");
+    world.bequeath();
+    world.operators_leave = true;
+    world.advance(30);
+    let late = world.state.held_deposits().next().unwrap().deposit.outpoint;
+    world.vote(Action::Release([(late, ALICE)].into()));
+    assert!(world.balance(ALICE) > 600_000 && world.state.recount());
+}
+
+#[test]
+fn pages_of_addresses_keep_their_owners() {
+    let mut world = take_over("addresses");
+    assert!(world.state.pages().count() > 0);
+    let before = world.balance(world.account());
+    world.settle();
+    assert!(world.balance(world.account()) > before + 400_000);
+    hand_over(world);
+}
+
+#[test]
 fn what_a_lost_deposit_has_stranded_is_still_missing() {
-    let mut world = take_over("stranded");
+    let mut world = take_over("from-2-stranded");
     let missing = world.state.books().missing;
     world.advance(20);
     assert!(missing > Amount::ZERO && world.state.books().missing == missing);
@@ -129,7 +162,7 @@ fn what_a_lost_deposit_has_stranded_is_still_missing() {
 
 #[test]
 fn short_seasoning_is_raised_and_no_rewind_reaches_a_coin_that_may_be_spent() {
-    let mut world = take_over("short-seasoning");
+    let mut world = take_over("from-2-short-seasoning");
     let (params, settled) = (world.state.params().clone(), world.state.settled_height());
     assert_eq!((params.seasoning_blocks, params.check_for(Network::Signet)), (8, Ok(())));
     let remembers = |back: u64| world.state.settled_hash(Height(settled.0 - back)).is_some();

@@ -10,7 +10,7 @@ const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
 const ALERTS: &str = include_str!("../../../../deploy/prometheus/alerts.yml");
 const ALERT_TESTS: &str = include_str!("../../../../deploy/prometheus/alerts_test.yml");
 
-/// The last release's guides, if `$CUSTODY_RELEASED` names its source. A test of the upgrade from it follows those.
+/// An earlier release's guides, if `$CUSTODY_RELEASED` names its source. A test of the upgrade from it follows those.
 pub fn released() -> Option<[&'static str; 2]> {
     static GUIDES: LazyLock<Option<[&str; 2]>> = LazyLock::new(|| {
         let docs = Path::new(&std::env::var_os("CUSTODY_RELEASED")?).join("docs");
@@ -21,9 +21,16 @@ pub fn released() -> Option<[&'static str; 2]> {
     *GUIDES
 }
 
+/// The steps that this release takes only in their new form. CHANGELOG.md must name each.
+const CHANGED: [&str; 1] = ["cut-stop"];
+
 fn steps() -> impl Iterator<Item = (&'static str, &'static str)> {
-    let guides = released().into_iter().flatten().chain([OPERATING, API, RUNBOOK]);
-    let blocks = guides.flat_map(|text| text.split("```").skip(1).step_by(2));
+    let earlier = released().into_iter().flat_map(steps_in).filter(|step| !CHANGED.contains(&step.0));
+    earlier.chain(steps_in([OPERATING, API, RUNBOOK]))
+}
+
+fn steps_in<const N: usize>(guides: [&'static str; N]) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let blocks = guides.into_iter().flat_map(|text| text.split("```").skip(1).step_by(2));
     blocks.map(|block| {
         let step = block.strip_prefix("sh ").and_then(|block| block.split_once('\n'));
         step.unwrap_or_else(|| panic!("this block has no name: {block}"))

@@ -19,8 +19,15 @@ pub const RECIPIENT: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
 /// What the first deposit of 1,000,000 sat leaves, once it has paid for its input and ten pieces.
 pub const FIRST_BALANCE: u64 = 1_000_000 - deposit_fee(10 * 101);
-/// The same under the last release, which charged 3 sat/vB for all of it.
-const RELEASED_FIRST_BALANCE: u64 = 1_000_000 - 3 * (58 + 10 * 101) * 125 / 100;
+
+/// The same in a federation that an earlier release has founded.
+fn first_balance() -> u64 {
+    match documents::released().map(|_| crate::releases::all()[0].rules.0) {
+        Some(2) => 1_000_000 - 3 * (58 + 10 * 101) * 125 / 100,
+        Some(3) => 1_000_000 - (58 * 50 + bid(10 * 101)) * 125 / 100,
+        _ => FIRST_BALANCE,
+    }
+}
 
 /// What payouts bid for this size in the calm, which is 3.25 sat/vB.
 pub const fn bid(vbytes: u64) -> u64 {
@@ -202,12 +209,7 @@ impl Founders {
 
     pub async fn fund_account(&self) {
         self.pay(&self.depositor.step("deposit").await, 1_000_000).await;
-        self.await_balance(if documents::released().is_some() {
-            RELEASED_FIRST_BALANCE
-        } else {
-            FIRST_BALANCE
-        })
-        .await;
+        self.await_balance(first_balance()).await;
     }
 
     pub fn alice(&self) -> &Machine {

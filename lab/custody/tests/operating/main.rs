@@ -16,6 +16,7 @@ mod mistakes;
 mod payer;
 mod proxy;
 mod released;
+mod releases;
 mod repairs;
 mod replacement;
 mod sponsors;

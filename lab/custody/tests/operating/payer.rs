@@ -31,7 +31,7 @@ pub struct Payer {
 }
 
 impl Payer {
-    pub async fn funded(founders: &Founders) -> Self {
+    pub async fn new(founders: &Founders) -> Self {
         let mut payer = Self {
             http: reqwest::Client::builder().no_proxy().timeout(harness::PATIENCE).build().unwrap(),
             url: format!("http://{}/v1", founders.gateway),
@@ -39,6 +39,11 @@ impl Payer {
             secret: Secret::generate(&mut rand::rngs::OsRng).into(),
         };
         payer.federation = serde_json::from_value(payer.get("status").await["federation_id"].take()).unwrap();
+        payer
+    }
+
+    pub async fn funded(founders: &Founders) -> Self {
+        let payer = Self::new(founders).await;
         // The founders' own reserve is too small for this load.
         founders.pay(&founders.alice().step("top-up").await, Amount::from_int_btc(3).to_sat()).await;
         let deposit = format!("custody account deposit hex:{}", payer.account());
@@ -85,6 +90,12 @@ impl Payer {
     pub async fn get(&self, path: &str) -> Value {
         let answer = self.answer(self.http.get(format!("{}/{path}", self.url))).await;
         answer.error_for_status().unwrap().json().await.unwrap()
+    }
+
+    pub async fn active_key(&self) -> Key {
+        let epochs = self.get("epochs").await;
+        serde_json::from_value(epochs["items"].as_array().unwrap().last().unwrap()["group_key"].clone())
+            .unwrap()
     }
 
     pub async fn await_rules(&self, rules: Rules) {

@@ -1,11 +1,11 @@
-//! All that the last release has stored opens whole in this one. A federation on the real old binary gathers a past,
-//! and upgrades with work in flight. `lab/upgrade/run` builds both binaries, and runs this.
+//! All that a release has stored opens whole in this one. A federation gathers a past on each real old binary in turn,
+//! and upgrades with work in flight. `lab/upgrade/run` builds the binaries, and runs this.
 
 use std::fs;
 
 use bitcoin::{Amount, Network, OutPoint, TxOut};
 use client::api::{EncodedProof, LineKind, SignedRequest, Statement};
-use federation::{Genesis, Key, RULES, proof::Proof, settlement::Memo, sheets::Fate};
+use federation::{Genesis, Key, RULES, Rules, proof::Proof, settlement::Memo, sheets::Fate};
 use serde_json::{Value, json};
 
 use crate::archives::wipe;
@@ -13,9 +13,9 @@ use crate::documents::step;
 use crate::founders::Founders;
 use crate::machine::eventually;
 use crate::payer::{Accepted, Payer, check_the_ledger};
+use crate::releases::{self, Release};
 use crate::replacement::bring_in_erin;
 use crate::sponsors::start_one_and_need_it;
-use crate::upgrade::NEXT_RELEASE;
 
 const BOB: usize = 1;
 const CAROL: usize = 2;
@@ -27,28 +27,33 @@ const BEN: Key = Key([2; 32]);
 const AUDIT: &str = "custody audit --genesis genesis.toml --ledger $LEDGER";
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "it needs the last release: lab/upgrade/run builds that, and runs this"]
-async fn all_that_the_last_release_has_stored_opens_whole() {
-    let ours = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names this build");
+#[ignore = "it needs earlier releases: lab/upgrade/run builds those, and runs this"]
+async fn all_that_earlier_releases_have_stored_opens_whole() {
+    let releases = releases::all();
+    let [first, between @ .., ours] = &releases[..] else { panic!("it takes two releases") };
     let mut founders = Founders::found_with("--set snapshot_interval=100").await;
     let payer = Payer::funded(&founders).await;
-    let (requests, held) = gather_a_past(&mut founders, &payer).await;
+    let (requests, held) = gather_a_past(&mut founders, &payer, first.rules).await;
     let mut accepted: Vec<Accepted> = vec![(0, requests[0].amount.to_sat())];
     // Depositors change their client first. It follows a request that the old one has saved, and works with an old gateway.
-    founders.depositor.set("RELEASE", &ours).step("adopt-release").await;
+    founders.depositor.set("RELEASE", &ours.binary).step("adopt-release").await;
     assert!(founders.depositor.step("withdraw").await.contains("The members vouch for that."));
     founders.depositor.step("deposit").await;
     founders.assert_pays().await;
     founders.alice().retry_script(&format!("{AUDIT} --progress old.audit")).await;
     let genesis = Genesis::parse(&fs::read_to_string(founders.alice().file("genesis.toml")).unwrap());
-    let past = Past::read(genesis.unwrap(), &payer, &requests).await;
+    let mut past = Past::read(genesis.unwrap(), &payer, &requests).await;
 
-    for operator in &mut founders.operators {
-        let old = fs::read_link(operator.hot.file("bin/custody")).unwrap();
-        operator.hot.set("RELEASE", old.display()).set("RULES", RULES.0 - 1).step("install-release").await;
-        operator.hot.set("RELEASE", &ours).set("RULES", RULES).step("install-release").await;
-        operator.cold.set("RELEASE", &ours);
+    founders.install(first).await;
+    for release in between {
+        accepted.push(upgrade_to(&mut founders, &payer, release).await);
+        past.assert_is_shown(&payer, &requests, "between the upgrades").await;
+        credit_a_batch(&founders, &payer, release.rules).await;
+        founders.assert_pays().await;
+        founders.alice().retry_script(&format!("{AUDIT} --progress between.audit")).await;
+        past = Past::read(past.genesis, &payer, &requests).await;
     }
+    founders.install(ours).await;
     let stuck = payer.request(77_000);
     accepted.push((make_stuck(&founders, &payer, &stuck).await, 77_000));
     founders.alice().step("propose-upgrade").await;
@@ -71,10 +76,7 @@ async fn all_that_the_last_release_has_stored_opens_whole() {
     wipe(&mut founders.operators[0].hot, "gateway").await;
     past.assert_is_shown(&payer, &requests, "after the wipe").await;
 
-    for operator in &founders.operators {
-        operator.hot.step("adopt-release").await;
-        operator.cold.step("adopt-release").await;
-    }
+    founders.adopt(ours).await;
     assert!(founders.assert_pays().await.contains("The members vouch for that."));
     release(&mut founders, &payer, held).await;
     // Bob now has a bookmark from after the upgrade.
@@ -83,9 +85,27 @@ async fn all_that_the_last_release_has_stored_opens_whole() {
     audit(&founders).await;
 }
 
+/// Upgrades with a payout in flight, which it gives.
+async fn upgrade_to(founders: &mut Founders, payer: &Payer, release: &Release) -> Accepted {
+    founders.install(release).await;
+    let sequence = make_stuck(founders, payer, &payer.request(70_000)).await;
+    founders.alice().step("propose-upgrade").await;
+    founders.alice().retry("review").await;
+    founders.vote_unchecked([0, BOB, ERIN]).await;
+    payer.await_rules(release.rules).await;
+    founders.sim.fee_market(1.0, 0.0).await.unwrap();
+    founders.adopt(release).await;
+    founders.bookmark_under_new_rules(payer, 0..=ERIN).await;
+    (sequence, 70_000)
+}
+
 /// A retired key, a pruned volume, requests of each fate, and deposits that the rules for memos now read otherwise.
 /// Gives the requests, and a held deposit.
-async fn gather_a_past(founders: &mut Founders, payer: &Payer) -> (Vec<SignedRequest>, OutPoint) {
+async fn gather_a_past(
+    founders: &mut Founders,
+    payer: &Payer,
+    rules: Rules,
+) -> (Vec<SignedRequest>, OutPoint) {
     let requests = vec![payer.request(55_000), payer.transfer(ANN, 66_000), payer.request(1)];
     assert_eq!(payer.accept(&requests[0]).await, 0);
     assert_eq!(payer.accept(&requests[1]).await, 0);
@@ -99,9 +119,7 @@ async fn gather_a_past(founders: &mut Founders, payer: &Payer) -> (Vec<SignedReq
     founders.operators[DAVE].hot.kill("signer").await;
 
     let held = pay(founders, payer, &[None]).await;
-    pay(founders, payer, &[None, None, Some(BEN), Some(ANN)]).await;
-    let is_credited = async || (payer.get(&format!("accounts/{BEN}")).await["balance"] != 0).then_some(());
-    eventually("the credit of a shuffled batch", is_credited).await;
+    credit_a_batch(founders, payer, rules).await;
 
     founders.alice().step("end-volume").await;
     founders.vote_unchecked([0, BOB, CAROL]).await;
@@ -118,28 +136,36 @@ async fn gather_a_past(founders: &mut Founders, payer: &Payer) -> (Vec<SignedReq
     (requests, held)
 }
 
+/// Pays two accounts at once, in a form that these rules credit and the next ones hold.
+async fn credit_a_batch(founders: &Founders, payer: &Payer, rules: Rules) {
+    let balance = async || payer.get(&format!("accounts/{BEN}")).await["balance"].take();
+    let before = balance().await;
+    let outputs = match rules {
+        Rules(2) => [None, None, Some(BEN), Some(ANN)],
+        _ => [None, Some(BEN), None, Some(ANN)],
+    };
+    pay(founders, payer, &outputs).await;
+    eventually("the credit of a batch", async || (balance().await != before).then_some(())).await;
+}
+
 /// One transaction to the active key. Each of its outputs is a coin, or the memo of this account.
 async fn pay(founders: &Founders, payer: &Payer, outputs: &[Option<Key>]) -> OutPoint {
     let output = |memo: &Option<Key>, key: Key| match memo {
         Some(account) => TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(*account).script() },
         None => TxOut { value: Amount::from_sat(500_000), script_pubkey: key.script() },
     };
-    let key = active_key(payer).await;
+    let key = payer.active_key().await;
     let outputs: Vec<_> = outputs.iter().map(|memo| output(memo, key)).collect();
     OutPoint::new(founders.sim.pay(&outputs, true).await.unwrap().compute_txid(), 0)
-}
-
-async fn active_key(payer: &Payer) -> Key {
-    serde_json::from_value(payer.get("epochs").await["items"][1]["group_key"].take()).unwrap()
 }
 
 async fn bookmark(founders: &mut Founders, payer: &Payer, operator: usize) {
     let source = founders.operators[0].replica_url();
     let machine = founders.operators[operator].hot.set("SOURCE", source);
-    machine.set("GROUP_KEY", active_key(payer).await).retry("bookmark").await;
+    machine.set("GROUP_KEY", payer.active_key().await).retry("bookmark").await;
 }
 
-/// Fees pass `max_fee_rate` before the payout is mined, so that it and its child stay in flight.
+/// Fees pass `max_fee_rate` before the payout is mined, so that it stays in flight. Rules 2 give it a child.
 async fn make_stuck(founders: &Founders, payer: &Payer, request: &SignedRequest) -> u64 {
     founders.sim.mining(0).await.unwrap();
     let sequence = payer.accept(request).await;
@@ -151,7 +177,9 @@ async fn make_stuck(founders: &Founders, payer: &Payer, request: &SignedRequest)
         let flights = payer.get("transactions").await;
         flights["items"].as_array().unwrap().iter().any(|it| it["purpose"] == "child").then_some(())
     };
-    eventually("its child", has_child).await;
+    if payer.get("status").await["rules"] == 2 {
+        eventually("its child", has_child).await;
+    }
     sequence
 }
 
@@ -196,7 +224,8 @@ async fn audit(founders: &Founders) {
     alice.step("archive").await;
     assert!(alice.run("custody audit --genesis genesis.toml --log archive/*.log").await.contains("Passed"));
     let old_progress = fs::read(alice.file("old.audit")).unwrap();
-    for progress in ["", "--progress old.audit"] {
+    let between = alice.file("between.audit").exists().then_some("--progress between.audit");
+    for progress in ["", "--progress old.audit"].into_iter().chain(between) {
         let said = alice.retry_script(&format!("{AUDIT} {progress}")).await;
         assert!(said.contains("Passed") && said.contains("pay what the members reported"), "{said}");
         assert!(!said.contains("could not be compared"), "{said}");

@@ -1,4 +1,4 @@
-//! A federation under load changes its rules, with two real builds. `lab/upgrade/run` plays this from the last release to
+//! A federation under load changes its rules, with real builds. `lab/upgrade/run` plays this from each release to
 //! this build, and from this build to an imagined next one. That refuses withdrawals of less than 5,000 sat, and its state
 //! has a further field.
 //!
@@ -10,16 +10,16 @@ use crate::documents::{self, step};
 use crate::founders::Founders;
 use crate::machine::{Machine, eventually};
 use crate::payer::{Payer, check_the_ledger};
+use crate::releases::{self, Release};
 
 const BOB: usize = 1;
 const CAROL: usize = 2;
 const DAVE: usize = 3;
 
-pub const NEXT_RELEASE: &str = "CUSTODY_NEXT_RELEASE";
 /// Enough for real rules, and dust under the imagined ones.
 const SMALL: u64 = 2_000;
 
-/// The rules that the federation is founded under.
+/// The rules before the last upgrade.
 fn old() -> Rules {
     if documents::released().is_some() { Rules(RULES.0 - 1) } else { RULES }
 }
@@ -27,26 +27,25 @@ fn old() -> Rules {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
 async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows() {
-    let next = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names the second build");
+    let releases = releases::all();
+    let (next, earlier) = releases.split_last().unwrap();
     let mut founders = Founders::found().await;
     let payer = Payer::funded(&founders).await;
     let (early, late) = (payer.request(SMALL), 9_000);
     let mut accepted = vec![(payer.accept(&early).await, SMALL)];
     let load = payer.start_load(10_000);
 
+    pass_through(&mut founders, &payer, earlier).await;
     for operator in &mut founders.operators {
-        let this = std::fs::read_link(operator.hot.file("bin/custody")).unwrap();
-        operator.hot.set("RELEASE", this.display()).set("RULES", old()).step("install-release").await;
-        operator.hot.set("RELEASE", &next).set("RULES", old().next());
-    }
-    // The last release's client rejects our parameters, so CHANGELOG.md has depositors change it first.
-    if old() != RULES {
-        founders.depositor.set("RELEASE", &next).step("adopt-release").await;
+        operator.hot.set("RELEASE", &next.binary).set("RULES", next.rules);
     }
     start_early_with_a_download(&mut founders.operators[BOB].hot).await;
     assert!(founders.alice().step("propose-upgrade").await.contains(&format!("Rules: {} -> ", old())));
     install_for_all_but_dave(&founders).await;
     founders.vote_unchecked([0, BOB, CAROL]).await;
+    for operator in &founders.operators {
+        operator.hot.run("rm -rf bookmarks").await;
+    }
 
     payer.await_rules(old().next()).await;
     if old() == RULES {
@@ -77,27 +76,23 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
     let (audit, status) =
         tokio::join!(founders.alice().json("audit --genesis genesis.toml"), payer.get("status"));
     assert_eq!(audit["counts"]["withdrawals"], status["next_sequence"], "it starts at genesis");
-    try_a_later_build(founders.alice(), &next).await;
+    try_a_later_build(founders.alice(), &next.binary).await;
 }
 
-/// The last release knows no cut, so there a vote brings the new rules.
+/// From an earlier release, a vote brings the new rules, and this build makes the cut.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
 async fn a_cut_brings_new_rules_or_follows_them() {
-    let next = std::env::var(NEXT_RELEASE).expect("lab/upgrade/run names the second build");
+    let releases = releases::all();
+    let (next, earlier) = releases.split_last().unwrap();
     let mut founders = Founders::found().await;
-    for operator in &mut founders.operators {
-        let this = std::fs::read_link(operator.hot.file("bin/custody")).unwrap();
-        operator.hot.set("RELEASE", this.display()).set("RULES", old()).step("install-release").await;
-        operator.hot.set("RELEASE", &next).set("RULES", old().next()).step("install-release").await;
-    }
+    let reader = Payer::new(&founders).await;
+    pass_through(&mut founders, &reader, earlier).await;
+    founders.install(next).await;
     if old() != RULES {
         founders.alice().step("propose-upgrade").await;
         founders.vote_unchecked([0, BOB, CAROL]).await;
-        let machines = founders.operators.iter_mut().flat_map(|it| [&mut it.hot, &mut it.cold]);
-        for machine in machines.chain([&mut founders.depositor]) {
-            machine.set("RELEASE", &next).step("adopt-release").await;
-        }
+        founders.adopt(next).await;
         founders.alice().await_json("status", "/rules", RULES.0).await;
     }
     founders.assert_pays().await;
@@ -105,13 +100,29 @@ async fn a_cut_brings_new_rules_or_follows_them() {
     founders.alice().await_json("status", "/rules", old().next().0).await;
 }
 
+/// Upgrades from the first of these releases to the last, one at a time.
+async fn pass_through(founders: &mut Founders, payer: &Payer, releases: &[Release]) {
+    founders.install(&releases[0]).await;
+    for release in &releases[1..] {
+        founders.install(release).await;
+        founders.alice().step("propose-upgrade").await;
+        founders.vote_unchecked([0, BOB, CAROL]).await;
+        payer.await_rules(release.rules).await;
+        founders.adopt(release).await;
+        founders.bookmark_under_new_rules(payer, 0..=DAVE).await;
+        founders.alice().await_json("status", "/replicas/voting", 4).await;
+    }
+}
+
 /// The signer hands back to today's release. At the upgrade it must run the installed one, since the download is gone.
 async fn start_early_with_a_download(bob: &mut Machine) {
     bob.run("cp \"$RELEASE\" download").await;
     bob.kill("signer").await;
+    let log = bob.file("signer.log");
+    let handovers = || std::fs::read_to_string(&log).unwrap().matches("handing over").count();
+    let earlier = handovers();
     bob.start_by("signer", "exec ./download signer --config signer.toml");
-    let log = || std::fs::read_to_string(bob.file("signer.log")).unwrap();
-    eventually("the way back", async || log().contains("handing over").then_some(())).await;
+    eventually("the way back", async || (handovers() > earlier).then_some(())).await;
     bob.run("rm download").await;
 }
 
@@ -182,7 +193,9 @@ async fn catch_up_and_restart(founders: &mut Founders) {
     carol.hot.start("bulletin");
     eventually("Carol's replica", async || carol.replica_is_ready().await.then_some(())).await;
     let log = std::fs::read_to_string(carol.hot.file("bulletin.log")).unwrap();
-    assert!(log.matches("handing over").count() == 2 && !log.contains("deleting a snapshot"), "{log}");
+    // Once at each upgrade, and once at this start.
+    let due = releases::all().len();
+    assert!(log.matches("handing over").count() == due && !log.contains("deleting a snapshot"), "{log}");
 }
 
 /// Whichever release is started, and whether or not the node has a snapshot.
@@ -245,7 +258,7 @@ async fn amend_under_the_new_rules(founders: &mut Founders, payer: &Payer) {
     for voter in [0, BOB, DAVE] {
         founders.operators[voter]
             .cold
-            .set("RELEASE", std::env::var(NEXT_RELEASE).unwrap())
+            .set("RELEASE", releases::all().pop().unwrap().binary)
             .step("adopt-release")
             .await;
     }
