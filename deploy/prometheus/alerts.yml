@@ -253,6 +253,13 @@ groups:
         annotations:
           summary: "The active committee could not inherit a retired key."
           runbook: docs/runbook.md#a-key-is-not-inherited
+      - alert: CustodyHistoryAtRisk
+        expr: max without (instance) (federation_alarm{code="history_at_risk"}) == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Too few replicas hold a finished segment of the log."
+          runbook: docs/runbook.md#history-has-too-few-copies
       - alert: CustodyTransactionStuck
         expr: max without (instance) (federation_alarm{code="transaction_stuck"}) == 1
         for: 1m

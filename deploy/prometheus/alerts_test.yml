@@ -348,6 +348,15 @@ tests:
       - { expr: *firing, eval_time: 10m, exp_samples: [] }
       - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyBequestFailed"}', value: 1 }] }
 
+  - name: CustodyHistoryAtRisk
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x21 }
+      - { series: 'federation_alarm{code="history_at_risk",job="custody-x",instance="a"}', values: 0x9 1x11 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 19m, exp_samples: [] }
+      - { expr: *firing, eval_time: 20m, exp_samples: [{ labels: '{alertname="CustodyHistoryAtRisk"}', value: 1 }] }
+
   - name: CustodyTransactionStuck
     interval: 1m
     input_series:

@@ -20,4 +20,6 @@ It failed with the check switched off. The original case now keeps its key.
 
 **Review.** The first fix still destroyed data: any export of the same log was replaced, also by a shorter one or by the other branch of a fork. That is the very evidence that the runbook saves twice under one name.
 The two are now compared block by block. `an_export_replaces_no_export_that_holds_more` and `an_export_does_not_replace_the_other_branch_of_a_fork` fail without that.
-A second reader found that a cut file is kept with a clear error, which the first test now checks, and by reading that after a pruning an export without the archive fails before it touches the file. The check and the renaming are not one step, so two exports that run at once must not share a name.
+A second reader found that a cut file is kept with a clear error, which the first test now checks, and by reading that after a pruning an export without the archive fails before it touches the file.
+
+**Two runs at once.** The check and the renaming were two steps, so a shorter export could replace a longer one that had just appeared. Both now happen under a lock on the folder, as they do in `cut install` and where a cut's file is filled. The test is `an_export_does_not_replace_a_longer_one_that_another_run_is_just_saving`. On network storage the lock may hold only among one machine's commands.

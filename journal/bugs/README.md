@@ -183,6 +183,14 @@ The costs here are summaries, and most have not been measured.
 | 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
 | 323 | [The simulator counts a wait that P4 excludes](323-a-wait-behind-an-undone-split.md) | open | |
+| 360 | [`may-leave` let the last archive go](360-may-leave-lets-the-last-archive-go.md) | fixed | A leaver waits until its archive has been copied. |
+| 361 | [Giving a segment up made all signers delete their copies](361-giving-up-deletes-signers-copies.md) | fixed | Signers keep a segment for as long as too few replicas' archives hold it. |
+| 362 | [Taking a cut deleted the last copy of confirmed blocks](362-a-cut-deletes-the-last-records.md) | fixed | Such a signer needs room to copy those records, usually under one segment, and keeps them until its operator deletes them. |
+| 363 | [`log archive` kept blocks that a cut dropped](363-archive-of-dropped-blocks.md) | fixed | The command fails for the newest segment while too few signers run. |
+| 364 | [One missing segment ended a replica's archiving and pruning](364-one-missing-segment-ends-pruning.md) | fixed | A part that too few archives hold stays on the disk, and counts against the limit. |
+| 365 | [One bad bit ended a replica's archiving](365-rot-ends-a-replicas-archive.md) | fixed | It waits 20 s for its own copy first, and then uses its ration at the others. |
+| 366 | [A rebuilt replica filled its disk from its own archive](366-a-new-disk-copies-its-whole-archive.md) | fixed | Such a replica does not serve older segments, as if it had pruned them. |
+| 367 | [An emptied replica did not copy its own archive, and stayed unready](367-an-emptied-replica-ignores-its-archive.md) | fixed | Two old segments can be copied at once, if the stuck one finds a source again. |
 
 ## What the fixes cost together
 

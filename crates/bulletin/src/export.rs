@@ -2,7 +2,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     time::Duration,
@@ -80,6 +80,19 @@ pub async fn write(
     file.flush().await?;
     file.get_ref().sync_all().await?;
     Ok(tokio::fs::rename(partial, path).await?)
+}
+
+/// Writes the blocks up to the height `last` of an export that begins at 1, as an export of their own. It blocks.
+pub fn copy(cluster: &Cluster, source: &Part, last: u64, output: impl Write) -> Result<(), Error> {
+    let mut output = io::BufWriter::new(output);
+    output.write_all(&Header { namespace: cluster.namespace, heights: 1..=last }.to_bytes())?;
+    for record in Blocks::new(cluster, source.open()?)?.records() {
+        output.write_all(&record.frame())?;
+        if record.height() >= last && record.certificate.is_some() {
+            return Ok(output.flush()?);
+        }
+    }
+    Err(Error::Header("the export is damaged, or ends too soon"))
 }
 
 /// Opens an export. Iterating yields its blocks, each only once it is verified.

@@ -45,6 +45,9 @@ pub enum Command {
         /// Leave out the volumes before this one, which others keep.
         #[arg(long, value_name = "VOLUME", default_value_t = 0)]
         from: u64,
+        /// A signer's data folder. A signer keeps each volume until it is archived, so it may have one that the replicas have lost.
+        #[arg(long, value_name = "FOLDER")]
+        signer_data: Option<PathBuf>,
     },
     /// Delete a replica's copies of the volumes that are in the archive. The replica may be running.
     Prune {
@@ -82,8 +85,8 @@ pub enum Command {
 pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Export { common, out, until } => export(common, &out, until.map(Position)).await,
-        Command::Archive { common: Common { genesis, format }, from } => {
-            let saved = Federation::load(genesis)?.archive(from).await?;
+        Command::Archive { common: Common { genesis, format }, from, signer_data } => {
+            let saved = Federation::load(genesis)?.archive_beside(from, signer_data.as_deref()).await?;
             let which = if from > 0 { format!(" from volume {from} on") } else { String::new() };
             let lines: String = saved.iter().map(|file| format!("Saved {}.\n", file.display())).collect();
             format.print_as(

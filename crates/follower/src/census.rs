@@ -1,7 +1,8 @@
-//! Who has the finished volumes. A replica's readiness, `prune` and `may-leave` all ask that here, so that an operator who
+//! Who has the finished volumes. A replica's readiness, all pruning and `may-leave` ask that here, so that an operator who
 //! obeys them never deletes the last copy of one.
 //!
-//! Each of today's replicas signs what it has as its [`Holdings`]. Silence proves nothing, and nor does the word of f liars.
+//! Each of today's replicas signs what it has as its [`Holdings`]. **Only a copy that exists now counts.** That a replica has pruned a
+//! volume, or given it up, says nothing of where it is today. Silence proves nothing, and nor does the word of f liars.
 
 use std::collections::BTreeSet;
 
@@ -48,13 +49,33 @@ impl Health {
 /// What one replica has of the finished volumes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holdings {
-    /// It has pruned all before this one.
+    /// It has pruned or given up all before this one.
     pub first_kept: u64,
-    /// It has found all before this one archived.
+    /// Those that its own archive, or a cut's file beside that, holds now. An earlier release does not tell them.
     #[serde(default)]
-    pub archived: u64,
+    pub in_archive: Runs,
     /// Those that are on its disk up to their last block, with a certificate for that.
     pub whole: BTreeSet<u64>,
+}
+
+/// A set of volumes, as the first and the last of each run, in rising order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Runs(Vec<(u64, u64)>);
+
+impl Runs {
+    /// Adds a volume that comes after all that it has.
+    pub fn push(&mut self, volume: u64) {
+        match self.0.last_mut() {
+            Some((_, last)) if *last + 1 == volume => *last = volume,
+            _ => self.0.push((volume, volume)),
+        }
+    }
+
+    /// Whether it has this volume.
+    pub fn contains(&self, volume: u64) -> bool {
+        let run = self.0.get(self.0.partition_point(|(_, last)| *last < volume));
+        run.is_some_and(|(first, _)| *first <= volume)
+    }
 }
 
 impl Holdings {
@@ -63,13 +84,14 @@ impl Holdings {
         Some(Health::of(cluster, replica).await?.holdings)
     }
 
-    fn lacks(&self, volume: u64) -> bool {
-        volume >= self.first_kept && !self.whole.contains(&volume)
+    /// Whether it has all of the volume, on its disk or in its archive.
+    pub fn has(&self, volume: u64) -> bool {
+        self.whole.contains(&volume) || self.in_archive.contains(volume)
     }
 
-    /// Those that it lacks of the volumes before the `current` one.
+    /// Those that it lacks, and has not given up, of the volumes before the `current` one.
     pub fn lacking(&self, current: u64) -> impl Iterator<Item = u64> {
-        (0..current).filter(|volume| self.lacks(*volume))
+        (self.first_kept..current).filter(|volume| !self.has(*volume))
     }
 }
 
@@ -94,25 +116,45 @@ impl Census {
         self.answers.iter().flatten().filter(|holdings| test(holdings)).count()
     }
 
-    /// Whether an honest replica has pruned the volume, which shows that an archive has held all of it.
-    pub fn is_pruned(&self, volume: u64) -> bool {
-        self.count(|it| volume < it.first_kept) > self.max_faulty
+    /// The same, with those that are silent.
+    fn at_most(&self, test: impl Fn(&Holdings) -> bool) -> usize {
+        self.answers.len() - self.count(|it| !test(it))
     }
 
-    /// Whether an honest replica has found all of the volume in an archive.
-    pub(crate) fn is_archived(&self, volume: u64) -> bool {
-        self.count(|it| volume < it.archived.max(it.first_kept)) > self.max_faulty
+    /// Whether an honest replica's archive holds all of the volume. Only then may a node without the file delete what it has.
+    pub fn is_archived(&self, volume: u64) -> bool {
+        self.count(|it| it.in_archive.contains(volume)) > self.max_faulty
     }
 
     /// Whether the next disk to be replaced could hold the last copy of the volume, unless the asker has one. It cannot if every
-    /// replica says that it has none, whether or not they remember pruning it.
+    /// replica says that its disk has none.
     pub fn needs_a_copy(&self, volume: u64) -> bool {
-        !self.is_pruned(volume) && self.count(|it| !it.whole.contains(&volume)) < self.answers.len()
+        !self.is_archived(volume) && self.at_most(|it| it.whole.contains(&volume)) > 0
     }
 
-    /// Whether all but f of the replicas have the volume, or have pruned it. Those that have been removed may then go.
+    /// The same for a replica that is running out of room, and that f replicas must not keep waiting.
+    pub fn is_worth_a_wait(&self, volume: u64) -> bool {
+        !self.is_archived(volume) && self.at_most(|it| it.whole.contains(&volume)) > self.max_faulty
+    }
+
+    /// Whether more than f replicas have the volume.
+    pub fn has_an_honest_holder(&self, volume: u64) -> bool {
+        self.count(|it| it.has(volume)) > self.max_faulty
+    }
+
+    /// Whether the volume's own replicas may go. Disks get replaced, so unless it is archived, all but f must have it.
     pub fn is_kept(&self, volume: u64) -> bool {
-        self.count(|it| !it.lacks(volume)) + self.max_faulty >= self.answers.len()
+        self.is_archived(volume) || self.count(|it| it.has(volume)) + self.max_faulty >= self.answers.len()
+    }
+
+    /// Whether no more than f replicas have the volume, even if all that are silent do.
+    pub fn is_scarce(&self, volume: u64) -> bool {
+        self.at_most(|it| it.has(volume)) <= self.max_faulty
+    }
+
+    /// Whether any replica says that it has the volume.
+    pub fn is_claimed(&self, volume: u64) -> bool {
+        self.count(|it| it.has(volume)) > 0
     }
 }
 
@@ -120,39 +162,61 @@ impl Census {
 mod tests {
     use super::*;
 
-    /// Of volume 0, each replica says that it is `w`hole, `a`rchived, `p`runed or `l`acking, or is `s`ilent.
+    /// Of volume 0, each replica says that it is `w`hole, pruned and `a`rchived, `g`iven up or `l`acking, or is `s`ilent.
     fn census(answers: &str) -> Census {
         let answer = |it| {
-            let whole = (it == 'w').then_some(0).into_iter().collect();
-            (it != 's').then_some(Holdings {
-                first_kept: (it == 'p').into(),
-                archived: (it == 'a').into(),
-                whole,
+            (it != 's').then(|| Holdings {
+                first_kept: matches!(it, 'a' | 'g').into(),
+                in_archive: Runs(Vec::from_iter((it == 'a').then_some((0, 0)))),
+                whole: (it == 'w').then_some(0).into_iter().collect(),
             })
         };
         Census { answers: answers.chars().map(answer).collect(), max_faulty: 1 }
     }
 
-    #[test]
-    fn neither_silence_nor_one_liar_excuses_a_copy() {
-        for others in ["wll", "sll", "sss", "pww", "pls", "plw"] {
-            assert!(census(others).needs_a_copy(0), "{others}");
+    fn check(rule: fn(&Census, u64) -> bool, yes: &str, no: &str) {
+        for (cases, expected) in [(yes, true), (no, false)] {
+            cases.split(' ').for_each(|case| assert_eq!(rule(&census(case), 0), expected, "{case}"));
         }
-        for others in ["ppw", "pps", "lll", "pll"] {
-            assert!(!census(others).needs_a_copy(0), "{others}");
-        }
-        assert!(!census("lllp").is_pruned(0));
     }
 
     #[test]
-    fn one_liar_cannot_pass_a_volume_off_as_archived() {
-        assert!(["aaww", "apss"].iter().all(|all| census(all).is_archived(0)));
-        assert!(!["awww", "psss"].iter().any(|all| census(all).is_archived(0)));
+    fn neither_silence_nor_one_liar_nor_giving_up_excuses_a_copy() {
+        check(Census::needs_a_copy, "wll sll sss aww als alw ggw ggs", "aaw aas lll all ggl");
     }
 
     #[test]
-    fn a_volume_is_kept_once_all_but_f_have_it_or_have_pruned_it() {
-        assert!(["wwws", "wppl"].iter().all(|all| census(all).is_kept(0)));
-        assert!(!["wwls", "llll", "ppss"].iter().any(|all| census(all).is_kept(0)));
+    fn one_replica_cannot_keep_another_from_bounding_its_disk() {
+        check(Census::is_worth_a_wait, "wwll wsll awwl", "wlll sall aaww");
+    }
+
+    #[test]
+    fn only_the_archives_of_more_than_f_replicas_make_a_volume_archived() {
+        check(Census::is_archived, "aaww aass", "awww asss gggg aggg");
+    }
+
+    #[test]
+    fn a_volume_is_kept_only_by_those_who_have_it() {
+        check(Census::is_kept, "wwws wwal aagg", "wwls llll gggg aggg wagg");
+    }
+
+    #[test]
+    fn a_volume_is_scarce_once_all_but_f_say_that_they_lack_it() {
+        check(Census::is_scarce, "gggg aggg wlll sggl", "wagg asgg ssss");
+    }
+
+    #[test]
+    fn an_earlier_release_vouches_for_no_archive() {
+        let said = r#"{"position":9,"first_kept":2,"archived":3,"whole":[2]}"#;
+        let Health { holdings, .. } = serde_json::from_str(said).unwrap();
+        assert_eq!((holdings.has(1), holdings.has(2), holdings.in_archive), (false, true, Runs::default()));
+    }
+
+    #[test]
+    fn runs_hold_just_what_was_added() {
+        let (mut runs, added) = (Runs::default(), [1, 2, 3, 5, 8, 9]);
+        added.iter().for_each(|volume| runs.push(*volume));
+        assert_eq!(Vec::from_iter((0..12).filter(|volume| runs.contains(*volume))), added);
+        assert_eq!(serde_json::to_string(&runs).unwrap(), "[[1,3],[5,5],[8,9]]");
     }
 }

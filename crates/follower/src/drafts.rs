@@ -11,6 +11,7 @@ use crate::Error;
 pub struct Drafts {
     folder: PathBuf,
     output: PathBuf,
+    lock: Option<fs::File>,
 }
 
 impl Drafts {
@@ -28,7 +29,16 @@ impl Drafts {
         let folder = service::folder_of(output).join(format!("drafts-{number:016x}"));
         let _left_behind = fs::remove_dir_all(&folder);
         fs::create_dir(&folder).map_err(|error| Error::file(output, error))?;
-        Ok(Self { folder, output: output.into() })
+        Ok(Self { folder, output: output.into(), lock: None })
+    }
+
+    /// Waits until no other run is alone in the output's folder, and keeps them waiting until this is dropped. What this run then
+    /// finds at the output is what it replaces. It blocks.
+    pub fn alone(mut self) -> Result<Self, Error> {
+        let folder = fs::File::open(service::disk::folder_of(&self.output));
+        let locked = folder.and_then(|folder| folder.lock().map(|()| folder));
+        self.lock = Some(locked.map_err(|error| Error::file(&self.output, error))?);
+        Ok(self)
     }
 
     /// Where to write a draft.

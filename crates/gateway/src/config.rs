@@ -1,6 +1,11 @@
 //! A gateway's configuration file.
 
-use std::{collections::BTreeMap, net::SocketAddr, num::NonZero, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    num::NonZero,
+    path::PathBuf,
+};
 
 use axum::http::uri::Authority;
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
@@ -32,6 +37,11 @@ pub struct Config {
     /// The sponsors whose wallets the dashboard shows: a name for each, and the `host:port` of its `metrics`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "hosts_and_ports")]
     pub sponsors: BTreeMap<String, String>,
+    // It is empty because no node can know that a volume is on nobody's shelf. List one only once every operator has looked for
+    // it (docs/runbook.md; journal/100-proof-of-a-copy.md).
+    /// The volumes whose every copy is lost. They raise no alarm and keep nobody from leaving, unless a replica has one after all.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_volumes: BTreeSet<u64>,
     /// The federation, and how to reach its log. An empty index is built from the newest bookmark, or else from genesis.
     pub follower: follower::Config,
 }
@@ -48,6 +58,7 @@ impl Config {
             idle_timeout_ms: default_idle_timeout_ms(),
             decision_timeout_ms: default_decision_timeout_ms(),
             sponsors: BTreeMap::new(),
+            lost_volumes: BTreeSet::new(),
             follower: follower::Config::new(genesis),
         }
     }

@@ -57,7 +57,7 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
         progress: follower.progress(),
         present: Present::default(),
-        replica_watch: ReplicaWatch::new(federation.clone()),
+        replica_watch: ReplicaWatch::new(federation.clone(), config.lost_volumes.clone()),
         sponsor_watch: SponsorWatch::new(config.sponsors.clone()),
         last_shed: Mutex::default(),
         waits,

@@ -1,7 +1,7 @@
 //! Which replicas are voting. The log does not say, so the gateway keeps asking each for its signed head.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     convert::Infallible,
     time::{Duration, Instant},
 };
@@ -14,6 +14,8 @@ use follower::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use crate::answers::copies::Copies;
+
 /// One connection and one signature a second cost a replica nothing, and `may-leave` needs fresh news.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A replica that hangs gives no answer at all, so an old one must run out.
@@ -22,6 +24,7 @@ const ANSWER_HOLDS_FOR: Duration = Duration::from_secs(4);
 /// The replicas, as this gateway last heard from them.
 pub(crate) struct ReplicaWatch {
     federation: Federation,
+    lost_volumes: BTreeSet<u64>,
     /// Of the current volume's replicas, by key.
     heard: Mutex<HashMap<[u8; 32], Heard>>,
     /// What they last said of their links and of the finished volumes, and when.
@@ -57,8 +60,8 @@ pub(crate) struct Seen {
 }
 
 impl ReplicaWatch {
-    pub fn new(federation: Federation) -> Self {
-        Self { federation, heard: Mutex::default(), health: Mutex::default() }
+    pub fn new(federation: Federation, lost_volumes: BTreeSet<u64>) -> Self {
+        Self { federation, lost_volumes, heard: Mutex::default(), health: Mutex::default() }
     }
 
     pub async fn run(&self) -> Infallible {
@@ -103,10 +106,17 @@ impl ReplicaWatch {
     }
 
     /// What the current volume's replicas have of the finished ones.
-    pub fn census(&self) -> Census {
+    pub fn copies(&self) -> Copies {
         let cluster = self.federation.cluster();
         let holdings = |replica: &ReplicaInfo| self.fresh(&replica.key, |health| health.holdings.clone());
-        Census { answers: cluster.replicas.iter().map(holdings).collect(), max_faulty: cluster.max_faulty() }
+        Copies {
+            census: Census {
+                answers: cluster.replicas.iter().map(holdings).collect(),
+                max_faulty: cluster.max_faulty(),
+            },
+            names: cluster.replicas.into_iter().map(|replica| replica.name).collect(),
+            lost: self.lost_volumes.clone(),
+        }
     }
 
     /// The names of those that say that they cannot keep their disks within their limits.

@@ -1,14 +1,6 @@
 //! A running replica's own copies of the finished volumes, and which of those it must wait for.
 
-use std::{
-    collections::BTreeSet,
-    convert::Infallible,
-    sync::{
-        OnceLock,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, sync::OnceLock, time::Duration};
 
 use bulletin::Status;
 use follower::{
@@ -18,6 +10,8 @@ use follower::{
 };
 use tokio::{sync::watch, time::sleep};
 
+use crate::inventory::Inventory;
+
 /// How often a replica that lacks a volume asks the others about it.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
@@ -26,20 +20,20 @@ pub(super) struct Stock {
     kept: watch::Receiver<Vec<bulletin::Volume>>,
     /// It must be set as soon as the replica has started.
     pub status: OnceLock<Status>,
-    pub archived: AtomicU64,
+    pub inventory: Inventory,
     pub alarm: Alarm,
 }
 
 impl Stock {
     pub fn new(kept: watch::Receiver<Vec<bulletin::Volume>>) -> Self {
-        Self { kept, status: OnceLock::new(), archived: 0.into(), alarm: Alarm::default() }
+        Self { kept, status: OnceLock::new(), inventory: Inventory::default(), alarm: Alarm::default() }
     }
 
     pub fn holdings(&self) -> Holdings {
         let first_kept = self.kept.borrow().first().map_or(0, |volume| volume.number);
         Holdings {
             first_kept,
-            archived: self.archived.load(Ordering::Relaxed),
+            in_archive: self.inventory.sound(),
             whole: self.status.wait().whole_volumes().split_off(&first_kept),
         }
     }
@@ -59,7 +53,7 @@ pub(super) async fn keep_excusing(
             excused.send_replace(archived.clone());
         } else {
             let census = Census::take(federation, Some(key)).await;
-            archived.extend(lacking.iter().filter(|volume| census.is_pruned(**volume)));
+            archived.extend(lacking.iter().filter(|volume| census.is_archived(**volume)));
             let is_awaited = |volume: &u64| !archived.contains(volume) && census.needs_a_copy(*volume);
             let (volumes, others): (Vec<_>, Vec<_>) = lacking.into_iter().partition(is_awaited);
             excused.send_replace(others.into_iter().chain(archived.iter().copied()).collect());

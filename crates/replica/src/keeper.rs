@@ -5,10 +5,10 @@ use std::{
     convert::Infallible,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
 };
 
-use federation::{Position, State};
+use federation::{Position, State, Volume};
 use follower::{
     Drafts, Error, Federation,
     bound::{Limit, bytes_in},
@@ -33,12 +33,32 @@ impl Keeper {
     pub async fn run(self) -> Infallible {
         // This finishes a deletion that a crash has cut short.
         self.stock.alarm.follow(&self.prune_before(first_kept(&self.data_dir)).await);
-        let step = async || {
-            // What is archived can go, whatever has become of the next volume.
-            let (archived, pruned) = (self.archive_next().await, self.prune_next().await);
-            Ok(archived.map_err(|error| error.to_string())? | pruned?)
+        self.stock.alarm.keep_trying(async || self.step().await).await
+    }
+
+    /// Says whether it has got anywhere. A volume that cannot be archived holds up no other.
+    async fn step(&self) -> Result<bool, String> {
+        let (holdings, confirmed) = (self.stock.holdings(), self.confirmed());
+        let mut fault = self.stock.inventory.fault_from(holdings.first_kept);
+        let is_due = |volume: &&Arc<Volume>| {
+            holdings.whole.contains(&volume.number)
+                && self.federation.end_of(volume).is_some_and(|end| end <= confirmed)
+                && self.federation.archived(volume).is_none()
         };
-        self.stock.alarm.keep_trying(step).await
+        let mut has_archived = false;
+        for volume in self.federation.volumes().iter().filter(is_due) {
+            match self.archive(volume).await {
+                Ok(()) => has_archived = true,
+                Err(error) => _ = fault.get_or_insert(error.to_string()),
+            }
+            // A long backlog must not fill the disk.
+            let _comes_up_again_below = self.prune_next().await;
+        }
+        match (self.prune_next().await, fault) {
+            (Ok(false) | Err(_), Some(fault)) => Err(fault),
+            (_, None) if has_archived => Ok(true),
+            (pruned, _) => pruned,
+        }
     }
 
     /// A threshold has signed a snapshot here, so no cut can drop an earlier block.
@@ -47,46 +67,32 @@ impl Keeper {
         signed.map(|checkpoint| checkpoint.position).unwrap_or_default()
     }
 
-    /// Says whether one more volume is now known to be archived.
-    async fn archive_next(&self) -> Result<bool, Error> {
-        let (federation, holdings, volumes) =
-            (&self.federation, self.stock.holdings(), self.federation.volumes());
-        // A file that has gone is written again, and till then nobody is told that its volume is archived.
-        let is_gone = |number: &&u64| {
-            volumes.get(**number as usize).is_some_and(|it| federation.archived(it).is_none())
-        };
-        let gone = holdings.whole.range(..holdings.archived).find(is_gone);
-        let number = gone.copied().unwrap_or(holdings.archived.max(holdings.first_kept));
-        self.stock.archived.fetch_min(number, Relaxed);
-        let Some([volume, next, ..]) = volumes.get(number as usize..) else { return Ok(false) };
-        if self.confirmed() < next.base {
-            return Ok(false);
+    async fn archive(&self, volume: &Volume) -> Result<(), Error> {
+        let (federation, path) = (&self.federation, self.federation.archive_path(volume));
+        // The operator makes that folder, so that it is never on the wrong disk by accident.
+        if !federation.has_archive() {
+            return Err(Error::file(
+                service::disk::folder_of(&path),
+                "there is no such folder to archive in",
+            ));
         }
-        match federation.archived(volume) {
-            Some(path) => federation.secure(volume, &path).await?,
-            None if holdings.whole.contains(&number) => {
-                let path = federation.archive_path(volume);
-                // The operator makes that folder, so that it is never on the wrong disk by accident.
-                if !federation.has_archive() {
-                    return Err(Error::file(
-                        service::folder_of(&path),
-                        "there is no such folder to archive in",
-                    ));
-                }
-                let drafts = Drafts::of_node(&path, &self.key)?;
-                federation.archive_from(&self.own_copy(volume), volume, drafts).await?;
+        let copy_from =
+            async |source| federation.archive_from(&source, volume, Drafts::of_node(&path, &self.key)?).await;
+        match copy_from(self.own_copy(volume)).await {
+            Err(Error::Withheld(volume_number, height)) => {
+                tracing::warn!(
+                    volume = volume_number,
+                    height,
+                    "its own copy cannot be read; archiving the others'"
+                );
+                copy_from(federation.cluster_of(volume)).await
             }
-            // It is from before this replica's time, and in other operators' archives.
-            None if !self.engine.has_blocks_of(number)
-                && Census::take(federation, Some(&self.key)).await.is_pruned(number) => {}
-            None => return Ok(false),
+            outcome => outcome,
         }
-        self.stock.archived.store(next.number, Relaxed);
-        Ok(true)
     }
 
     /// A volume's bulletin at this replica alone. The others' rations for it are needed for the live log.
-    fn own_copy(&self, volume: &federation::Volume) -> bulletin::Cluster {
+    fn own_copy(&self, volume: &Volume) -> bulletin::Cluster {
         let mut own = self.client_listen;
         if own.ip().is_unspecified() {
             own.set_ip(if own.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
@@ -103,8 +109,6 @@ impl Keeper {
             return Ok(false);
         } else if oldest + 2 > self.federation.volume().number {
             "it holds no more than the last two volumes"
-        } else if oldest >= self.stock.holdings().archived {
-            "its oldest volume is not archived"
         } else {
             let done = self.prune_before(oldest + 1).await?;
             if done.first_kept > oldest {
@@ -117,7 +121,9 @@ impl Keeper {
     }
 
     async fn prune_before(&self, number: u64) -> Result<crate::Pruned, String> {
-        let done = prune_before(&self.federation, &self.data_dir, &self.engine, number).await;
+        let done =
+            prune_before(&self.federation, &self.data_dir, &self.engine, number, Census::is_worth_a_wait)
+                .await;
         done.map_err(|error| error.to_string())
     }
 }

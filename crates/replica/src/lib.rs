@@ -7,6 +7,7 @@ mod addresses;
 mod admission;
 mod clocks;
 mod copies;
+mod inventory;
 mod keeper;
 mod prune;
 mod succession;
@@ -168,7 +169,11 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let public_key = key.public();
     volumes::recall(&federation, data.path())?;
     check_rules(&federation, data.path()).await?;
-    let kept = watch::Sender::new(volumes::list(&federation, data.path()));
+    // An archive can be far larger than a bounded disk, so that takes back nothing that it may prune.
+    let current = federation.volume().number;
+    let from_files =
+        if config.disk_limit_mb.is_some() { current.saturating_sub(1)..=current } else { 0..=u64::MAX };
+    let kept = watch::Sender::new(volumes::list(&federation, data.path(), &from_files));
     let (stock, excused) = (Arc::new(Stock::new(kept.subscribe())), watch::Sender::new(BTreeSet::new()));
     let hook = Hook { state: states.subscribe(), known: known_addresses, stock: Arc::clone(&stock) };
     let engine = bulletin::Config { ran_for: succession::ran_for(), ..config.engine(data.path()) };
@@ -178,6 +183,9 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     }
     let status = replica.status();
     stock.status.get_or_init(|| status.clone());
+    let (inventory, described, folder) =
+        (stock.inventory.clone(), federation.clone(), data.path().to_owned());
+    let _counting = bound::in_background(async move || inventory.keep_current(&described, &folder).await)?;
     let keep = |limit| {
         let keeper = keeper::Keeper {
             federation: federation.clone(),
@@ -197,17 +205,22 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     // Its threads may still write after this future is dropped, so they keep the folder locked.
     let lock = Arc::clone(&data);
     let mut ended = tokio::task::spawn_blocking(move || (replica.wait(), lock).0);
+    let uncopied = || {
+        let holdings = stock.holdings();
+        Vec::from_iter(
+            holdings.lacking(federation.volume().number).filter(|it| !excused.borrow().contains(it)),
+        )
+    };
     let does_its_part = || {
         let takes_part =
             if is_listed(&federation, &public_key) { status.keeps_up() } else { status.has_started() };
         // Until it has the finished volumes, the next disk to be replaced may hold the last copy of one.
-        takes_part
-            && stock.holdings().lacking(federation.volume().number).all(|it| excused.borrow().contains(&it))
+        takes_part && uncopied().is_empty()
     };
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
         Err(error) = follow(&federation, &data, states, does_its_part, &probes) => Err(error.into()),
-        Err(error) = volumes::keep_current(&federation, data.path(), kept) => Err(error.into()),
+        Err(error) = volumes::keep_current(&federation, data.path(), &from_files, &stock.inventory, kept) => Err(error.into()),
         never = explain_the_wait(&status, &probes) => match never {},
         never = copies::keep_excusing(&federation, &public_key, &stock, &excused) => match never {},
         never = addresses => match never {},

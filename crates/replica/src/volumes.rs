@@ -4,13 +4,15 @@
 //! That list and the first volume to keep are written with checksums. A damaged file counts as missing, as on a new disk.
 //! One with no checksum is an earlier release's or an operator's, and is believed.
 
-use std::{convert::Infallible, fs, io, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, fs, io, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
 
 use federation::{Position, Volume};
 use follower::{Error, Federation, cut::adopt::Folder};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+
+use crate::inventory::Inventory;
 
 const FILE: &str = "volumes.json";
 /// Where pruning writes the number of the first volume to keep.
@@ -44,7 +46,12 @@ pub(super) fn adopt_cuts(
         let (own, volumes) =
             (read(&path, decode_list)?.unwrap_or_default(), Vec::from_iter(state.volumes().cloned()));
         let first_other = own.iter().zip(&volumes).position(|(own, kept)| own != kept);
-        let forgotten = engine.forget_from(first_other.unwrap_or(volumes.len() - 1) as u64);
+        let first_new = first_other.unwrap_or(volumes.len() - 1) as u64;
+        // Else it would give up the volumes that take those numbers, unarchived.
+        if first_kept(data_dir) > first_new {
+            set_first_kept(data_dir, first_new)?;
+        }
+        let forgotten = engine.forget_from(first_new);
         let saved = forgotten.and_then(|()| service::write_atomically(&path, encode_list(&volumes)));
         saved.map_err(|error| Error::file(data_dir, error))
     })
@@ -106,12 +113,18 @@ pub(super) fn set_first_kept(data_dir: &Path, first: u64) -> io::Result<()> {
     service::write_atomically(data_dir.join(FIRST_KEPT_FILE), encode_first_kept(first))
 }
 
-/// What the replica is to keep.
-pub(super) fn list(federation: &Federation, data_dir: &Path) -> Vec<bulletin::Volume> {
+/// What the replica is to keep. It copies back from a file only the volumes in `from_files`, and one that a cut has just ended.
+pub(super) fn list(
+    federation: &Federation,
+    data_dir: &Path,
+    from_files: &RangeInclusive<u64>,
+) -> Vec<bulletin::Volume> {
     let known = federation.volumes();
     let describe = |volume: &Arc<Volume>| {
         let (last, last_hash) = federation.ordered_end(volume).unzip();
-        let export = last.and_then(|_| federation.stored(volume, 1));
+        let is_copied = from_files.contains(&volume.number)
+            || federation.cut_of(volume).is_some() && volume.number + 2 == known.len() as u64;
+        let export = last.filter(|_| is_copied).and_then(|_| federation.stored(volume, 1));
         bulletin::Volume {
             number: volume.number,
             cluster: federation.cluster_of(volume),
@@ -128,11 +141,15 @@ pub(super) fn list(federation: &Federation, data_dir: &Path) -> Vec<bulletin::Vo
 pub(super) async fn keep_current(
     federation: &Federation,
     data_dir: &Path,
+    from_files: &RangeInclusive<u64>,
+    inventory: &Inventory,
     kept: watch::Sender<Vec<bulletin::Volume>>,
 ) -> Result<Infallible, Error> {
     loop {
         let (newest, first) = (federation.volume(), first_kept(data_dir));
-        kept.send_replace(list(federation, data_dir));
+        let mut new_files = inventory.changes();
+        let publish = || kept.send_replace(list(federation, data_dir, from_files));
+        publish();
         let (path, text) = (data_dir.join(FILE), encode_list(&federation.volumes()));
         let save = move || service::write_atomically(&path, text);
         let saved = spawn_blocking(save).await.map_err(|_| Error::Stopped)?;
@@ -140,6 +157,9 @@ pub(super) async fn keep_current(
         let pruned = async {
             while first_kept(data_dir) == first {
                 sleep(LOOK_EVERY).await;
+                if new_files() {
+                    publish();
+                }
             }
         };
         tokio::select! {

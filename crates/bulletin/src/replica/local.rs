@@ -1,6 +1,6 @@
 //! Copying a finished volume from a file, for when no replica that had it is left.
 
-use std::thread;
+use std::{convert::Infallible, thread};
 
 use tokio::sync::mpsc;
 
@@ -16,6 +16,21 @@ pub struct Local {
     pub has_the_end: bool,
     /// An export from the first block on. It is not trusted.
     pub export: Option<Part>,
+}
+
+/// Copies from each export that comes after the one that was `tried`. The application has none until it knows the volume's end.
+pub(super) async fn copy_later_ones(node: &Node, mut tried: Option<Part>) -> Result<Infallible, crate::Fork> {
+    let mut volume = node.volume.subscribe();
+    loop {
+        tried = volume
+            .wait_for(|it| it.local.export != tried)
+            .await
+            .expect("the sender is borrowed")
+            .local
+            .export
+            .clone();
+        copy(node).await?;
+    }
 }
 
 /// Extends the log as far as the export does. It fails if the log is of another branch.

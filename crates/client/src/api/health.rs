@@ -271,7 +271,7 @@ pub struct Alarm {
     /// `payouts_behind`, `coins_orphaned`, `coins_frozen`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
     /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`, `fees_too_high`, `fee_rate_unknown`, `ledger_stalled`, `paused`,
     /// `pause_wanted`, `outflow_high`,
-    /// `members_absent`, `replicas_waiting`, `replicas_absent`, `disk_unbounded`, `false_complaint`, `keys_expiring` or `deposits_held`.
+    /// `members_absent`, `replicas_waiting`, `replicas_absent`, `history_at_risk`, `disk_unbounded`, `false_complaint`, `keys_expiring` or `deposits_held`.
     pub code: String,
     /// How urgent it is.
     pub severity: Severity,

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::file::CutFile;
 use crate::{
     Doubt, Error, Federation, Progress,
+    anchor::Anchor,
     census::Health,
     files::{blocking, make_durable, stamp},
     records::{Records, create_file, names},
@@ -51,6 +52,13 @@ struct Accepted {
     records_to: Position,
 }
 
+/// The newest end of a volume that the state names, and that these records hold. All before it is then of the state's branch.
+fn last_end_among(records: &Records, state: &State) -> Position {
+    let ends = state.volumes().rev().map(|next| Anchor { position: next.base, hash: next.parent.0 });
+    let mut finished = state.volumes().rev().skip(1).zip(ends);
+    finished.find(|(volume, end)| records.has(volume, *end)).map_or(Position(0), |(_, end)| end.position)
+}
+
 impl Folder {
     /// The federation with each cut that this node has taken, or now takes. The node has shown its users the log up to `shown`.
     /// `forget` must delete whatever else it has that does not lead to the state given, which is that after a cut.
@@ -79,7 +87,7 @@ impl Folder {
             // From here on the file may be this node's only copy of some blocks.
             make_durable(&file.path).map_err(|error| Error::file(&file.path, error))?;
             create_file(&taking).map_err(failed)?;
-            self.drop_the_branch(&accepted)?;
+            self.drop_the_branch(&file, &accepted)?;
             let mut state = State::clone(&accepted.parent.state);
             state.apply_cut(&file.anchor(&federation.genesis.id).hash, file.cut());
             forget(&state)?;
@@ -123,7 +131,10 @@ impl Folder {
             snapshots.find(|it| *it == start || is_kept(it)).map_or(Position(0), |it| it.position);
         let reached =
             Some(parent.anchor()).filter(|last_kept| records.has(parent.state.volume(), *last_kept));
-        let records_to = reached.or(anchor.filter(is_kept)).map_or(snapshots_to, |block| block.position);
+        let records_to = reached.or(anchor.filter(is_kept)).map_or_else(
+            || snapshots_to.max(last_end_among(&records, &parent.state)),
+            |block| block.position,
+        );
         Ok(Some((file, Accepted { parent: parent.clone(), snapshots_to, records_to })))
     }
 
@@ -133,10 +144,22 @@ impl Folder {
         Ok(store.list()?.into_iter().filter_map(move |it| store.read(it, self.signer, opening)))
     }
 
-    fn drop_the_branch(&self, Accepted { parent, snapshots_to, records_to }: &Accepted) -> Result<(), Error> {
+    fn drop_the_branch(
+        &self,
+        file: &CutFile,
+        Accepted { parent, snapshots_to, records_to }: &Accepted,
+    ) -> Result<(), Error> {
         let volume =
             parent.state.volumes().rfind(|volume| volume.base <= *records_to).expect("one starts at 0");
-        Records::at(&self.path).drop_after(volume.number, records_to.since(volume.base))?;
+        let (records, height) = (Records::at(&self.path), records_to.since(volume.base));
+        // Not to be known as kept is not to be dropped. Only what comes after the cut is, and what its file holds is safe there.
+        let may_be_needed = |number, first| {
+            parent.state.volumes().nth(number as usize).is_some_and(|volume| {
+                volume.base + first <= file.cut().position && file.part(&volume.namespace.0, first).is_none()
+            })
+        };
+        records.copy_aside((volume.number, height), file.cut().term + 1, may_be_needed)?;
+        records.drop_after(volume.number, height)?;
         let store = Store::open(&self.path, None)?;
         let mut dropped = store.list()?.into_iter().filter(|it| it.position > *snapshots_to);
         dropped.try_for_each(|checkpoint| store.delete(checkpoint))?;

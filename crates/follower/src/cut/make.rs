@@ -61,9 +61,18 @@ pub fn write(
 /// Adds to a cut's file the earlier blocks that this signer's records hold, and says whether there were any. No signature covers the
 /// blocks, so the cut keeps its id. The file changes only if all of the fuller one's blocks lead to the cut.
 pub fn fill(federation: &Federation, data_dir: &Path, path: &Path) -> Result<bool, Error> {
-    let (file, records) = (Arc::new(CutFile::open(path)?), Records::at(data_dir));
+    let (all, mut has_grown) = (Records::with_those_set_aside(data_dir)?, false);
+    // What one adds may let another go on.
+    for records in all.iter().cycle().take(all.len().pow(2)) {
+        has_grown |= fill_from(federation, records, path)?;
+    }
+    Ok(has_grown)
+}
+
+fn fill_from(federation: &Federation, records: &Records, path: &Path) -> Result<bool, Error> {
+    let file = Arc::new(CutFile::open(path)?);
     let supposed = federation.supposing(&file)?;
-    let Ok((parent, _)) = supposed.replay_beside(file.last_kept(), &records) else {
+    let Ok((parent, _)) = supposed.replay_beside(file.last_kept(), records) else {
         return Ok(false);
     };
     if !file.gaps(&parent.state).any(|(volume, last)| records.has(volume, last)) {
@@ -71,8 +80,9 @@ pub fn fill(federation: &Federation, data_dir: &Path, path: &Path) -> Result<boo
     }
     let drafts = Drafts::beside(path)?;
     let fuller =
-        gather(&file, &parent.state, &records, &drafts).and_then(|it| assemble(&file.signed, &it, &drafts));
+        gather(&file, &parent.state, records, &drafts).and_then(|it| assemble(&file.signed, &it, &drafts));
     let fuller = fuller.map_err(|error| Error::file(path, error))?;
+    let drafts = drafts.alone()?;
     let is_better = fuller.metadata()?.len() > path.metadata()?.len()
         && CutFile::open(&fuller).and_then(|fuller| check_blocks(&supposed, &fuller, &parent)).is_ok();
     if is_better { drafts.publish(&fuller).map(|()| true) } else { Ok(false) }
@@ -119,7 +129,7 @@ fn assemble(signed: &SignedCut, parts: &[Part], drafts: &Drafts) -> io::Result<P
 
 /// Exports the unbroken run of records that leads to the block at height `last`, and says whether there is one. The `rest` of the volume
 /// follows it, or else the records up to that block's certificate.
-fn export(
+pub(crate) fn export(
     records: &Records,
     volume: &Volume,
     last: u64,
@@ -218,6 +228,7 @@ fn ends_its_volume(
 pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     let (file, parent) = (Arc::new(CutFile::open(path)?), verify(federation, path)?);
     let place = federation.cut_path(file.cut().term + 1);
+    let drafts = Drafts::beside(&place)?.alone()?;
     if read(&place).is_ok_and(|there| there.cut != *file.cut()) {
         return Err(Error::file(
             place,
@@ -238,7 +249,6 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     {
         return Ok(place);
     }
-    let drafts = Drafts::beside(&place)?;
     fs::copy(path, drafts.file("cut")).map_err(|error| Error::file(&place, error))?;
     drafts.publish(&drafts.file("cut")).map(|()| place)
 }

@@ -23,6 +23,7 @@ use federation::{
 };
 
 use self::file::CutFile;
+pub(crate) use self::make::export;
 pub use self::{
     file::read_exported,
     make::{fill, install, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},

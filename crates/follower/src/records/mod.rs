@@ -4,6 +4,7 @@
 //! `records/VOLUME/` holds **segments**, each a run of consecutive blocks. One that is closed is named `FIRST-LAST`, by their heights,
 //! and the one that grows is named `FIRST`. Blocks that have rotted are fetched again into a segment of their own, so segments may overlap.
 
+mod aside;
 mod batch;
 mod duties;
 

@@ -1,8 +1,8 @@
 //! Finished volumes go to the archive and leave the replicas, and whoever still needs them has a way back.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
-use federation::{Checkpoint, Position, State};
+use federation::{Checkpoint, Position};
 use follower::{Error, Follower, Options, anchor::Anchor};
 use tokio::{task::AbortHandle, time::timeout};
 
@@ -10,14 +10,6 @@ use crate::{
     site::{Site, eventually, patiently, unconfirmed, until},
     wiped::source,
 };
-
-/// Ends the volume, and waits until the replica has a snapshot from the next.
-async fn end_volume(site: &Site) -> Arc<State> {
-    let end = site.amend(|_| ()).await;
-    site.fill().await;
-    eventually(|| site.snapshots("b1").last().is_some_and(|newest| newest.position > end.position())).await;
-    end
-}
 
 /// Waits until the replica has let go of its deleted files, and so no longer serves them.
 async fn released(site: &Site) {
@@ -35,7 +27,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     site.make_key(&site.founder).await;
     let shorter = site.path("shorter");
     site.federation.export(None, &shorter).await.unwrap();
-    end_volume(&site).await;
+    site.end_volume().await;
     let log = site.path("b1/bulletin/log");
     assert_eq!(site.prune("b1").await.unwrap().reason, "the archive beside the genesis file lacks it");
 
@@ -58,7 +50,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     patiently(idle.next()).await.unwrap();
     assert_eq!(site.prune("b1").await.unwrap().pruned, [0]);
     released(&site).await;
-    end_volume(&site).await;
+    site.end_volume().await;
     assert!(!log.exists());
     assert_eq!(site.afresh().archive(0).await.unwrap(), [site.path("archive/volume-00001.log")]);
 
@@ -77,7 +69,7 @@ async fn stopped_after_a_volume() -> Site {
     let site = Site::new();
     let running = site.start_replica();
     site.make_key(&site.founder).await;
-    end_volume(&site).await;
+    site.end_volume().await;
     site.afresh().archive(0).await.unwrap();
     fs::rename(site.path("archive"), site.path("elsewhere")).unwrap();
     crate::volumes::stop(&running, &site.federation.genesis.charter.replicas[0]).await;
@@ -122,8 +114,8 @@ async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
     site.await_silence("late");
     let forked = signer("forked");
     site.write_old_anchor("forked", Anchor { hash: [9; 32], ..site.anchor_now("late") });
-    end_volume(&site).await;
-    let end = end_volume(&site).await.position();
+    site.end_volume().await;
+    let end = site.end_volume().await.position();
     site.afresh().archive(0).await.unwrap();
     assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1]);
     released(&site).await;
@@ -163,8 +155,8 @@ async fn an_audit_goes_on_from_its_last_run_across_volumes_and_pruning() {
     let (progress, export) = (site.path("progress"), site.path("export"));
     let first = audit::live(&site.afresh(), Some(&progress)).await.unwrap();
     let saved = fs::read(&progress).unwrap();
-    end_volume(&site).await;
-    let end = end_volume(&site).await.position();
+    site.end_volume().await;
+    let end = site.end_volume().await.position();
     let files = site.afresh().archive(0).await.unwrap();
     assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1]);
     released(&site).await;
@@ -220,10 +212,8 @@ async fn with_a_bookmark() -> (Site, AbortHandle) {
     let site = Site::new();
     let replica = site.start_replica();
     site.make_key(&site.founder).await;
-    end_volume(&site).await;
-    let bookmark = *site.snapshots("b1").last().unwrap();
-    fs::create_dir(site.path("bookmarks")).unwrap();
-    fs::copy(site.snapshot_path("b1", bookmark), site.path(&format!("bookmarks/{bookmark}"))).unwrap();
+    site.end_volume().await;
+    site.bookmark();
     (site, replica)
 }
 
@@ -231,7 +221,7 @@ async fn with_a_bookmark() -> (Site, AbortHandle) {
 async fn archive_and_export_fail_on_a_file_that_is_cut_short_and_later_volumes_are_still_saved() {
     let (site, _replica) = with_a_bookmark().await;
     let [file] = &site.afresh().archive(0).await.unwrap()[..] else { panic!("one volume has ended") };
-    end_volume(&site).await;
+    site.end_volume().await;
     let whole = fs::read(file).unwrap();
     fs::write(file, &whole[..whole.len() / 2]).unwrap();
     let exported = site.afresh().export(None, &site.path("export")).await;
@@ -250,7 +240,7 @@ async fn archive_and_export_fail_on_a_file_that_is_cut_short_and_later_volumes_a
 async fn a_volume_that_is_pruned_and_missing_keeps_no_later_one_from_the_archive() {
     let (site, _replica) = with_a_bookmark().await;
     site.afresh().archive(0).await.unwrap();
-    end_volume(&site).await;
+    site.end_volume().await;
     assert_eq!(site.prune("b1").await.unwrap().pruned, [0]);
     released(&site).await;
     fs::remove_dir_all(site.path("archive")).unwrap();

@@ -28,7 +28,7 @@ async fn custodians_can_replace_more_than_f_replicas_that_are_lost() {
     // Only a replica that has a process of its own can start anew by itself.
     spare.stop().await;
     follower::cut::install(&site.afresh(), &file).unwrap();
-    site.run_replica("b2", &spare.key, &spare.ports, None);
+    site.run_replica("b2", &spare.key, &spare.ports, |_| ());
 
     let mut follower = site.follow(site.signer("signer")).await;
     let state = until(&mut follower, |it| it.state.position() > last_kept.position + 1).await.unwrap().state;

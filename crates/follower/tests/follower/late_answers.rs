@@ -67,7 +67,7 @@ async fn amend_with_an_answer_that_takes(delay: Duration) -> (Result<u64, Refuse
     let (watched, entry) = watch::channel(b"no entry yet".to_vec());
     let relay = Relay { replica: ports.address(1), entry, has_passed: false.into(), delay };
     tokio::spawn(Arc::new(relay).serve(service::bind(public).unwrap()));
-    site.run_replica("b1", &site.key, &ports, None);
+    site.run_replica("b1", &site.key, &ports, |_| ());
     let state = site.make_key(&site.founder).await;
 
     let mut follower = site.follow(unconfirmed()).await;

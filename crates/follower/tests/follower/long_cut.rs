@@ -193,6 +193,24 @@ async fn each_member_adds_the_blocks_that_it_holds_until_a_cut_reaches_back_to_g
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn records_that_a_cut_has_set_aside_are_added_once_another_member_has_closed_the_gap() {
+    let log = Log::new(300);
+    let (whole, early) = (log.write("whole"), log.site.path("early"));
+    fs::create_dir_all(early.join("records/0")).unwrap();
+    fs::write(early.join("records/0/1"), Batch::encode(&log.records[..120], Some(log.anchor(120)))).unwrap();
+    log.keep(200..300);
+    let file = log.write("final");
+    cut::install(&log.federation(), &file).unwrap();
+    drop(log.take(log.site.signer("early")).await);
+
+    log.keep(100..300);
+    for member in [log.site.path("signer"), early] {
+        assert!(cut::fill(&log.federation(), &member, &file).unwrap(), "{} adds nothing", member.display());
+    }
+    assert!(fs::read(file).unwrap() == fs::read(whole).unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cut_that_lacks_both_blocks_and_stops_gets_the_blocks_and_is_refused_for_the_stops() {
     let log = Log::new(300);
     log.keep(200..300);

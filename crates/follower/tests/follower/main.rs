@@ -9,6 +9,7 @@ mod assumptions;
 mod audit;
 mod charges;
 mod confirmed;
+mod copies;
 mod cut;
 mod dissent;
 mod forger;

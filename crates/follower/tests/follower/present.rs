@@ -106,7 +106,7 @@ async fn confirmed_beyond_the_heads() -> (Site, service::Ports, Position) {
     });
     let public = cluster.replicas[0].client_address.parse().unwrap();
     tokio::spawn(laggard.clone().serve(service::bind(public).unwrap()));
-    site.run_replica("b1", &site.key, &ports, None);
+    site.run_replica("b1", &site.key, &ports, |_| ());
     site.make_key(&site.founder).await;
 
     let old = laggard.newest.lock().unwrap().clone();

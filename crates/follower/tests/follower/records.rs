@@ -48,6 +48,7 @@ async fn a_signer_that_starts_from_a_snapshot_fetches_the_last_two_volumes_and_k
     // It looks for old volumes once in ten blocks.
     eventually(|| has(2, 40)).await;
     assert!(has(0, first.position().0), "a volume was dropped that no archive holds");
+    site.confirm().await;
     site.afresh().archive(0).await.unwrap();
     eventually(|| heights(&site, 0).is_empty()).await;
     assert!(has(1, second.position().since(first.position())));

@@ -147,7 +147,11 @@ impl Site {
     }
 
     pub fn start_replica_with(&self, limits: Option<replica::Limits>) -> AbortHandle {
-        self.run_replica("b1", &self.key, &self.ports, limits)
+        self.start_replica_as(|config| config.limits = limits)
+    }
+
+    pub fn start_replica_as(&self, edit: impl FnOnce(&mut replica::Config)) -> AbortHandle {
+        self.run_replica("b1", &self.key, &self.ports, edit)
     }
 
     /// The replica with this name keeps its key file and its folder from one run to the next.
@@ -156,9 +160,10 @@ impl Site {
         name: &str,
         key: &ReplicaKey,
         ports: &service::Ports,
-        limits: Option<replica::Limits>,
+        edit: impl FnOnce(&mut replica::Config),
     ) -> AbortHandle {
-        let config = replica::Config { limits, ..self.replica_config(name, ports) };
+        let mut config = self.replica_config(name, ports);
+        edit(&mut config);
         if !config.key_file.exists() {
             let passphrase = Passphrase::new("test");
             key.create(&config.key_file, &passphrase, WorkFactor::DEVNET).unwrap();

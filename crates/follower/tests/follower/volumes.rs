@@ -28,6 +28,10 @@ pub struct Spare {
 
 impl Spare {
     pub fn start(site: &Site, name: &str) -> Self {
+        Self::start_as(site, name, |_| ())
+    }
+
+    pub fn start_as(site: &Site, name: &str, edit: impl FnOnce(&mut replica::Config)) -> Self {
         let (key, ports) = (ReplicaKey::generate(), service::free_ports(3).unwrap());
         let card = Replica {
             name: name.into(),
@@ -35,7 +39,7 @@ impl Spare {
             peer_address: ports.address(0).to_string(),
             client_address: ports.address(1).to_string(),
         };
-        Self { running: site.run_replica(name, &key, &ports, None), card, key, ports }
+        Self { running: site.run_replica(name, &key, &ports, edit), card, key, ports }
     }
 
     pub async fn stop(&self) {
@@ -53,7 +57,7 @@ impl Spare {
         answer.is_ok_and(|answer| answer.status() == 200)
     }
 
-    async fn await_readiness(&self, wanted: bool) {
+    pub async fn await_readiness(&self, wanted: bool) {
         patiently(async {
             while self.is_ready().await != wanted {
                 sleep(Duration::from_millis(20)).await;
@@ -74,7 +78,7 @@ impl Spare {
     }
 
     /// Waits until its disk has every volume before the state's, so that the other copies may go.
-    async fn has_copied(&self, site: &Site, state: &State) {
+    pub async fn has_copied(&self, site: &Site, state: &State) {
         let config = bulletin::Config::new(site.path(&self.card.name).join("bulletin"));
         for (volume, next) in state.volumes().zip(state.volumes().skip(1)) {
             let index = config.log_folder(volume.number).join("index");
@@ -199,7 +203,7 @@ async fn nodes_that_were_down_or_wiped_find_the_log_after_all_replicas_that_they
     fs::remove_file(site.path(MIRRORS)).unwrap();
     b3.stop().await;
     fs::remove_dir_all(site.path("b3/snapshots")).unwrap();
-    b3.running = site.run_replica("b3", &b3.key, &b3.ports, None);
+    b3.running = site.run_replica("b3", &b3.key, &b3.ports, |_| ());
 
     fs::write(site.path(MIRRORS), &b3.card.client_address).unwrap();
     assert!(patiently(site.afresh().live_position()).await.unwrap() > state.position());
@@ -345,6 +349,7 @@ async fn a_false_first_volume_makes_pruning_delete_nothing_that_is_not_archived(
     let end = site.amend(|_| {}).await;
     site.fill().await;
     eventually(|| site.snapshots("b1").iter().any(|it| it.position > end.position())).await;
+    site.confirm().await;
     site.afresh().archive(0).await.unwrap();
     fs::remove_file(site.path("archive/volume-00000.log")).unwrap();
     fs::write(site.path("b1/first-volume"), "1").unwrap();
@@ -402,6 +407,7 @@ async fn former_replicas_plant_no_record_on_a_signer_that_reads_the_archive() {
     // A follower reads up to 256 blocks at a time, and queues 64 more.
     while patiently(site.writer.append(site.request(&site.depositor))).await.unwrap() < 600 {}
     let end = site.amend(|_| ()).await.position();
+    site.confirm().await;
     patiently(site.afresh().archive(0)).await.unwrap();
     stop(&founder, &site.federation.genesis.charter.replicas[0]).await;
     let _forger = start_another_past(&site).await;

@@ -29,6 +29,7 @@ const ALL: &[(&str, &str, &str)] = &[
     ("deposits_stranded", "Late deposits cannot move", "Remove the cause if you can, and otherwise tell the payer. Withdrawals are not affected."),
     ("bequest_failed", "A retired key is not inherited", "Have the members that are named run their signers. It is tried again by itself."),
     ("replicas_absent", "Replicas are missing", "Start those replicas, with their data folders, or mend the paths to them. Switch off no other."),
+    ("history_at_risk", "Old log segments have too few copies", "Copy their files into the replicas' archives, from whoever has them. Until then, delete no archive and no data folder."),
     ("disk_unbounded", "Disks will fill up", "Read those nodes' logs. Mount the archive, or make room in it."),
     ("liquidity_short", "Free coins have run out", "It passes as blocks settle. Put off any rotation."),
     ("no_margin", "No more signers may fail", BRING_BACK),

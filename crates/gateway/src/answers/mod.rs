@@ -2,6 +2,7 @@
 
 mod advice;
 pub(crate) mod alarms;
+pub(crate) mod copies;
 pub(crate) mod doubt;
 pub(crate) mod funds;
 pub(crate) mod health;

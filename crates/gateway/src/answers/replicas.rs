@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, net::IpAddr};
 
 use client::api::{Leaving, Replica, Replicas, SwitchOff};
 use federation::{Card, State, genesis, governance::Action};
-use follower::census::Census;
 
+use super::copies::Copies;
 use crate::replicas::{ReplicaWatch, Seen};
 
 pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
@@ -21,7 +21,7 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     }
     // Those that vote have just seen the log grow, whichever links are cut.
     let margin = margin(items.iter(), needed).max((voting as i32 - needed as i32).min(0));
-    let (former, leaving) = removed(state, &watch.census());
+    let (former, leaving) = removed(state, &watch.copies());
     Replicas {
         position: state.position(),
         items,
@@ -35,7 +35,7 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
 
 /// The replicas that amendments have removed: those that may go, and those that may hold the last copies of a volume or
 /// be voted in again.
-fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
+fn removed(state: &State, copies: &Copies) -> (Vec<String>, Vec<Leaving>) {
     let current = state.volume();
     let mut last_listed: Vec<(&genesis::Replica, u64)> = Vec::new();
     for volume in state.volumes() {
@@ -46,15 +46,16 @@ fn removed(state: &State, census: &Census) -> (Vec<String>, Vec<Leaving>) {
     }
     last_listed.sort_by_key(|(card, _)| &card.name);
     // Until the new volume has a block, its replicas may still need the last one's.
-    let is_needed = |volume: u64| {
-        !census.is_kept(volume) || volume + 1 == current.number && current.base == state.position()
-    };
+    let has_just_ended = |volume: &u64| volume + 1 == current.number && current.base == state.position();
     let (mut former, mut leaving) = (Vec::new(), Vec::new());
     for &(card, last) in last_listed.iter().filter(|(_, last)| *last < current.number) {
         let name = &card.name;
-        let reason = if let Some(volume) = (0..=last).rfind(|volume| is_needed(*volume)) {
+        let reason = if let Some(volume) =
+            Some(last).filter(has_just_ended).or_else(|| copies.needed_from(state, last))
+        {
             format!(
-                "The replica {name} has been removed, but too few of today's replicas say that they have copied or pruned volume {volume}."
+                "The replica {name} has been removed, but too few of today's replicas hold volume {volume}. {} If it is pruned, copy its file into their archives.",
+                copies.holders(volume)
             )
         } else if newcomers(state).any(|other| other.name == *name || is_same_process(card, other)) {
             format!("An open motion proposes the replica {name} for the next volume.")

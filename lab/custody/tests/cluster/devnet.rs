@@ -223,7 +223,7 @@ async fn a_removed_replica_may_not_leave_with_the_last_copy_of_a_volume() -> Res
         let answer = ask().output()?;
         assert!(!answer.status.success(), "it may leave with volume 0");
         // A gateway that is not caught up gives no reason.
-        Ok(String::from_utf8(answer.stdout)?.contains("copied or pruned volume 0").then_some(()))
+        Ok(String::from_utf8(answer.stdout)?.contains("hold volume 0").then_some(()))
     };
     harness::eventually("the reason", refusal).await?;
 

@@ -16,7 +16,14 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
     let (epoch, state) = (Epoch(0), EpochState::Active);
     let mut it = Evidence {
         alarms: Vec::new(),
-        doubt: Doubt { lags: false, stalled_for: None, unconfirmed_for: None, unbounded, cause: None },
+        doubt: Doubt {
+            lags: false,
+            stalled_for: None,
+            unconfirmed_for: None,
+            unbounded,
+            scarce: None,
+            cause: None,
+        },
         deferral: None,
         shed: None,
         keys: vec![KeyMargin { epoch, state, members: 7, threshold: 5, able: 7, margin: 2, missing }],

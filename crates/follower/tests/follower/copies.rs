@@ -1,0 +1,276 @@
+//! Nothing is deleted but on proof that a copy exists now, and a volume that is missing or damaged holds up no other.
+
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+
+use federation::{Position, State, Statement, Term};
+use follower::{Error, Options, bound::Limit, census::Holdings, cut};
+use tokio::{
+    task::AbortHandle,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    site::{Site, eventually, patiently, until},
+    volumes::{Spare, stop},
+};
+
+impl Site {
+    /// Has the founder sign a checkpoint in the newest volume, which confirms all earlier ones.
+    pub async fn confirm(&self) {
+        let newest = || self.snapshots("b1").pop().filter(|it| it.position >= self.federation.volume().base);
+        eventually(|| newest().is_some()).await;
+        let state = patiently(self.federation.unconfirmed_state()).await.unwrap();
+        let vote = Statement::Checkpoint(newest().unwrap()).seal(&state, &self.founder.identity);
+        let _refused_if_a_running_member_was_first = patiently(self.writer.append(vote)).await;
+    }
+
+    /// Ends a volume, confirms that, and waits until the replica has a snapshot from the next.
+    pub async fn end_volume(&self) -> Arc<State> {
+        let end = self.amend(|_| ()).await;
+        self.fill().await;
+        eventually(|| self.snapshots("b1").last().is_some_and(|newest| newest.position > end.position()))
+            .await;
+        self.confirm().await;
+        end
+    }
+
+    /// Makes the replica's newest snapshot a bookmark.
+    pub fn bookmark(&self) {
+        let bookmark = *self.snapshots("b1").last().unwrap();
+        fs::create_dir_all(self.path("bookmarks")).unwrap();
+        fs::copy(self.snapshot_path("b1", bookmark), self.path(&format!("bookmarks/{bookmark}"))).unwrap();
+    }
+
+    async fn holdings_when(&self, test: impl Fn(&Holdings) -> bool) {
+        let cluster = self.federation.cluster();
+        patiently(async {
+            while !Holdings::of(&cluster, &cluster.replicas[0]).await.is_some_and(|it| test(&it)) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        })
+        .await;
+    }
+
+    async fn stop_replica(&self, running: &AbortHandle) {
+        stop(running, &self.federation.genesis.charter.replicas[0]).await;
+        eventually(|| !service::DataDir::is_locked(self.path("b1"))).await;
+    }
+
+    fn engine(&self, replica: &str) -> bulletin::Config {
+        bulletin::Config::new(self.path(replica).join("bulletin"))
+    }
+
+    fn archive_file(&self, volume: u64) -> PathBuf {
+        self.path(&format!("archive/volume-{volume:05}.log"))
+    }
+}
+
+/// Gives the state at the end of the last.
+async fn with_volumes(finished: u64) -> (Site, AbortHandle, Arc<State>) {
+    let site = Site::new();
+    let running = site.start_replica();
+    let mut end = site.make_key(&site.founder).await;
+    for _ in 0..finished {
+        end = site.end_volume().await;
+    }
+    (site, running, end)
+}
+
+fn limit(megabytes: u32) -> impl FnOnce(&mut replica::Config) {
+    move |config| config.disk_limit_mb = Some(Limit(megabytes.try_into().unwrap()))
+}
+
+fn flip_the_middle(path: PathBuf) {
+    let mut bytes = fs::read(&path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::os::unix::fs::FileExt::write_all_at(&fs::File::options().write(true).open(path).unwrap(), &bytes, 0)
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_replicas_gave_up_is_not_archived_until_it_is_taken_from_a_signer() {
+    let (site, _running, end) = with_volumes(1).await;
+    site.record("signer", end.position()).await;
+    site.bookmark();
+    fs::write(site.path("b1/first-volume"), "1").unwrap();
+    site.holdings_when(|it| it.first_kept == 1).await;
+    let is_archived = async || site.federation.is_archived(&site.federation.volumes()[0]).await.unwrap();
+    assert!(!is_archived().await, "signers would delete the last copies");
+
+    let mistyped = site.afresh().archive_beside(0, Some(&site.path("singer"))).await;
+    assert!(matches!(mistyped, Err(Error::File { file, .. }) if file == site.path("singer/records")));
+    let saved = site.afresh().archive_beside(0, Some(&site.path("signer"))).await;
+    assert_eq!(saved.unwrap(), [site.archive_file(0)]);
+    assert!(is_archived().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_vouches_for_a_pruned_volume_only_while_its_file_is_there_and_sound() {
+    let (site, _running, _) = with_volumes(3).await;
+    site.afresh().archive(0).await.unwrap();
+    assert_eq!(site.prune("b1").await.unwrap().pruned, [0, 1, 2]);
+    let has = |wanted: [bool; 3]| {
+        move |it: &Holdings| it.first_kept == 3 && [0, 1, 2].map(|volume| it.has(volume)) == wanted
+    };
+    site.holdings_when(has([true; 3])).await;
+    flip_the_middle(site.archive_file(1));
+    fs::rename(site.archive_file(0), site.path("elsewhere")).unwrap();
+    site.holdings_when(has([false, false, true])).await;
+    // The newer file is read first, so it has been judged by the time that this one counts.
+    fs::rename(site.path("elsewhere"), site.archive_file(0)).unwrap();
+    site.holdings_when(has([true, false, true])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_is_archived_only_once_its_end_is_confirmed() {
+    let (site, _running, _) = with_volumes(1).await;
+    site.amend(|_| ()).await;
+    let refusal = site.afresh().archive(0).await.unwrap_err().to_string();
+    assert!(refusal.contains("not seen to confirm the end of volume 1"), "{refusal}");
+    assert!(site.archive_file(0).exists() && !site.archive_file(1).exists());
+    site.confirm().await;
+    assert_eq!(site.afresh().archive(0).await.unwrap(), [site.archive_file(1)]);
+}
+
+/// As an earlier release did it.
+#[tokio::test(flavor = "multi_thread")]
+async fn archiving_and_pruning_beyond_a_cut_are_undone() {
+    let (site, running, _) = with_volumes(0).await;
+    site.record("signer", site.fill().await).await;
+    let (file, last_kept) = site.write_cut_with("signer", |_| ());
+    let end = site.amend(|_| ()).await.position();
+    site.afresh().export(Some(end), &site.path("stale")).await.unwrap();
+    fs::create_dir(site.path("archive")).unwrap();
+    fs::copy(site.path("stale"), site.archive_file(0)).unwrap();
+    site.stop_replica(&running).await;
+    fs::write(site.path("b1/first-volume"), "2").unwrap();
+
+    cut::install(&site.afresh(), &file).unwrap();
+    let mut signer = site.follow(site.signer("signer")).await;
+    tokio::spawn(async move { while signer.next().await.is_ok() {} });
+    site.start_replica();
+    site.state_at(last_kept.position + 5).await;
+    assert!(
+        fs::read(site.path("b1/first-volume")).unwrap().starts_with(b"1 "),
+        "it has given up the new volume"
+    );
+    assert_eq!(site.afresh().archive(0).await.unwrap(), [site.archive_file(0)]);
+    let report = audit::exports(&site.afresh(), &[site.archive_file(0)], None).unwrap();
+    assert!(report.ok && report.position >= last_kept.position);
+
+    flip_the_middle(site.archive_file(0));
+    let damage = site.afresh().archive(0).await.unwrap_err().to_string();
+    assert!(damage.contains("volume-00000.log"), "{damage}");
+}
+
+/// Only `early` has volume 0 and the start of volume 1. It has no snapshot, and nothing shows it that its anchor leads to the cut.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_signer_that_takes_a_cut_across_a_gap_deletes_no_block_that_the_cut_may_keep() {
+    let (site, _running, first) = with_volumes(1).await;
+    site.record("early", first.position()).await;
+    site.end_volume().await;
+    site.record("late", site.fill().await).await;
+    fs::remove_dir_all(site.path("early/snapshots")).unwrap();
+    for volume in ["0", "1"] {
+        fs::remove_dir_all(site.path("late/records").join(volume)).unwrap();
+    }
+    let own = site
+        .snapshots("b1")
+        .into_iter()
+        .rfind(|it| it.position <= cut::freeze(&site.afresh(), &site.path("late")).unwrap().1.position)
+        .unwrap();
+    fs::create_dir(site.path("bookmarks")).unwrap();
+    fs::copy(site.snapshot_path("b1", own), site.path(&format!("bookmarks/{own}"))).unwrap();
+    cut::install(&site.afresh(), &site.write_cut_with("late", |_| ()).0).unwrap();
+
+    let read = |node, volume| {
+        Vec::from_iter(site.segments(node, volume).iter().flat_map(|it| fs::read(it).unwrap()))
+    };
+    let (finished, begun) = (read("early", 0), read("early", 1));
+    assert!(!finished.is_empty() && !begun.is_empty());
+    let mut early = site.follow(Options { anchored: true, ..site.node("early") }).await;
+    until(&mut early, |it| it.state.term() == Term(1)).await.unwrap();
+    assert!(read("early", 0) == finished, "it has deleted a finished volume");
+    assert!(read("early/before-cut-1", 1) == begun, "it has deleted blocks that may be confirmed");
+    assert!(read("early", 1).is_empty(), "its anchor may be of another branch");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_does_not_replace_a_longer_one_that_another_run_is_just_saving() {
+    let (site, _running, founded) = with_volumes(0).await;
+    let (out, federation) = (site.path("evidence"), site.afresh());
+    let other = follower::Drafts::beside(&out).unwrap().alone().unwrap();
+    site.afresh().export(Some(founded.position()), &other.file("longer")).await.unwrap();
+    let longer = fs::read(other.file("longer")).unwrap();
+
+    let mut shorter = std::pin::pin!(federation.export(Some(Position(1)), &out));
+    assert!(timeout(Duration::from_secs(3), &mut shorter).await.is_err(), "it has not waited for the other");
+    other.publish(&other.file("longer")).unwrap();
+    drop(other);
+    assert!(shorter.await.is_err_and(|error| error.to_string().contains("the new export lacks")));
+    assert!(fs::read(&out).unwrap() == longer);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_a_part_of_a_volume_that_nobody_serves_keeps_that_and_prunes_on() {
+    let (site, running, _) = with_volumes(3).await;
+    site.stop_replica(&running).await;
+    let log = site.engine("b1").log_folder(0);
+    let index = fs::read(log.join("index")).unwrap()[..16].to_vec();
+    let bytes = u64::from_be_bytes(*index.last_chunk().unwrap());
+    fs::write(log.join("index"), index).unwrap();
+    fs::File::options().write(true).open(log.join("blocks")).unwrap().set_len(bytes).unwrap();
+    fs::create_dir(site.path("archive")).unwrap();
+    fs::write(site.path("b1/ballast"), vec![1; 1 << 20]).unwrap();
+
+    site.start_replica_as(limit(1));
+    site.holdings_when(|it| it.first_kept == 2 && it.in_archive.contains(1) && it.in_archive.contains(2))
+        .await;
+    eventually(|| !site.engine("b1").has_blocks_of(1)).await;
+    assert!(site.engine("b1").has_blocks_of(0), "it has deleted the last copy of those blocks");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_own_copy_has_rotted_archives_that_of_another() {
+    let (site, _running, end) = with_volumes(2).await;
+    Spare::start_as(&site, "b2", limit(100)).has_copied(&site, &end).await;
+    flip_the_middle(site.engine("b2").log_folder(0).join("blocks"));
+    fs::create_dir(site.path("archive")).unwrap();
+    site.holdings_when(|it| it.in_archive.contains(0) && it.in_archive.contains(1)).await;
+}
+
+/// Three volumes are in the archive, and nowhere else.
+async fn with_only_an_archive() -> (Site, Arc<State>) {
+    let (site, _running, end) = with_volumes(3).await;
+    site.afresh().archive(0).await.unwrap();
+    site.prune("b1").await.unwrap();
+    site.holdings_when(|it| it.first_kept == 3).await;
+    (site, end)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_with_a_limit_takes_back_only_the_archives_last_volume() {
+    let (site, _) = with_only_an_archive().await;
+    site.bookmark();
+    Spare::start_as(&site, "b2", limit(100)).await_readiness(true).await;
+    eventually(|| site.engine("b2").has_blocks_of(2)).await;
+    assert_eq!([0, 1].map(|volume| site.engine("b2").has_blocks_of(volume)), [false; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_disk_without_a_limit_copies_each_volume_that_it_learns_of_from_the_archive() {
+    let (site, end) = with_only_an_archive().await;
+    Spare::start(&site, "b2").has_copied(&site, &end).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_nobody_has_keeps_no_older_one_from_being_copied() {
+    let (site, running, _) = with_volumes(3).await;
+    site.bookmark();
+    site.stop_replica(&running).await;
+    fs::remove_dir_all(site.engine("b1").log_folder(1)).unwrap();
+    site.start_replica();
+    Spare::start(&site, "b2").await_readiness(true).await;
+    assert!(site.engine("b2").reaches(0, site.federation.volumes()[1].base.0));
+}
