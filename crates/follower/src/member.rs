@@ -1,15 +1,14 @@
 //! How a member signs in [polls](bulletin::poll), and when it attends them.
 
-use std::{convert::Infallible, future::pending, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use bulletin::poll::Member;
 use federation::{Digest, Key};
-use service::Seal;
 use threshold::{Claim, Hints, Secret};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::time::sleep;
 
-use crate::{Federation, Progress, records};
+use crate::{Federation, Progress};
 
 /// A member serves from its ceremony's start, and confirms only from the end of that.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -38,21 +37,6 @@ pub fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key, [u8; 
     let claims: Vec<_> = candidates.iter().filter_map(claim).collect();
     let verdicts = claims.iter().zip(threshold::verify_each(&claims));
     verdicts.filter_map(|(claim, is_valid)| is_valid.then_some(Key(claim.key))).collect()
-}
-
-/// Tells whether a signer's records are the ones that it last caught up with.
-pub(crate) fn seal(data_dir: &Path) -> Seal {
-    Seal { file: data_dir.join("seal"), folder: data_dir.join(records::FOLDER) }
-}
-
-pub(crate) async fn seal_once_caught_up(seal: Seal, progress: Progress) -> Infallible {
-    while !progress.is_caught_up() {
-        sleep(LOOK_EVERY).await;
-    }
-    if let Ok(Err(error)) = spawn_blocking(move || seal.set()).await {
-        tracing::warn!(%error, "at its next start this signer will take its records for a copy");
-    }
-    pending().await
 }
 
 /// Keeps links to the newest volume's replicas, for as long as this identity serves.

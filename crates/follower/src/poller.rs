@@ -37,6 +37,8 @@ const BUSY_TICK: Duration = Duration::from_millis(20);
 const DEAD_BRANCH_AFTER: Duration = Duration::from_secs(2);
 /// A starting signer can do without the replicas' votes after this long. It may be unable to reach enough replicas.
 const VOTES_TIMEOUT: Duration = Duration::from_secs(2);
+/// While no quorum answers, starting members' signatures are checked this often, to tell them from those that are down.
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
 const QUEUED_ANSWERS: usize = 64;
 
 /// The most that a relay sends a follower of confirmed blocks each second: answers for a block and for a poll in each round.
@@ -132,14 +134,12 @@ impl Poller {
         }
     }
 
-    fn needs_polls(&self, known: &Known) -> bool {
-        self.shared.is_confirming
-            || self.is_restored()
-            || self.member.is_some() && known.floor.is_none() && age(self.start.0) > VOTES_TIMEOUT
+    fn needs_polls(&self) -> bool {
+        self.shared.is_confirming || self.is_starting()
     }
 
-    fn is_restored(&self) -> bool {
-        self.member.as_ref().is_some_and(|member| member.state() == MemberState::Restored)
+    fn is_starting(&self) -> bool {
+        self.member.as_ref().is_some_and(|member| member.state() == MemberState::Starting)
     }
 
     /// The moment for which a proof of the present is wanted.
@@ -158,7 +158,7 @@ impl Poller {
         let proven = match (self.shared.is_confirming, &self.member) {
             (true, _) => voted.min(known.fresh).max(known.tally.unanimous()),
             // Without a quorum's anchors in its log, it may be on a branch that has lost confirmed blocks.
-            (false, Some(_)) if known.fresh == 0 && self.is_restored() => 0,
+            (false, Some(_)) if known.fresh == 0 && self.is_starting() => 0,
             (false, Some(_)) if known.fresh > STARTING_POLL && age(self.start.0) > VOTES_TIMEOUT => {
                 voted.max(known.fresh)
             }
@@ -195,7 +195,7 @@ impl Poller {
         {
             self.unconfirmed.push_back((goal, now()));
         }
-        let polls = self.needs_polls(known) && (is_near || self.shared.is_confirming);
+        let polls = self.needs_polls() && (is_near || self.shared.is_confirming);
         self.open_since.retain(|poll| polls && *poll > known.fresh);
         let is_polling = polls || !self.unconfirmed.is_empty();
         known.polling_since = is_polling.then(|| known.polling_since.unwrap_or_else(now));
@@ -247,23 +247,29 @@ impl Poller {
             return;
         };
         let anchor = Anchor { position: Position(claim.position), hash: claim.hash };
-        let poll = match claim.state {
-            MemberState::CaughtUp => poll,
-            _ if self.is_restored() => poll.min(STARTING_POLL),
-            MemberState::Restarted => 0,
-            MemberState::Restored => return,
+        let is_an_answer = poll > 0;
+        let (poll, counts) = match claim.state {
+            MemberState::CaughtUp => (poll, true),
+            MemberState::Starting => (poll.min(STARTING_POLL), self.is_starting()),
         };
         // Checking signatures is the cost of all this, so those that can change nothing are passed over.
         let candidates: Vec<_> = {
             let known = self.shared.known.lock();
             let needs_all = self.shared.is_confirming && self.unproven_moment(&known).is_some();
-            let is_wanted = self.needs_polls(&known) || !self.unconfirmed.is_empty();
-            let is_useful =
-                anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all;
+            let is_wanted = self.needs_polls() || !self.unconfirmed.is_empty();
+            let is_useful = match counts {
+                true => {
+                    anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all
+                }
+                false => is_an_answer && age(known.fresh) > ROLL_CALL_INTERVAL,
+            };
             if !is_wanted || !is_useful {
                 return;
             }
-            let members = known.tally.confirmers().filter(|member| known.tally.is_news(member, anchor, poll));
+            let members = known.tally.confirmers().filter(|member| match counts {
+                true => known.tally.is_news(member, anchor, poll),
+                false => known.answered.get(member).is_none_or(|at| age(*at) > ROLL_CALL_INTERVAL),
+            });
             let with_signature = |member: Key| {
                 let theirs = signatures.iter().filter(move |(prefix, _)| member.0.starts_with(prefix));
                 theirs.map(move |(_, signature)| (member, *signature))
@@ -271,7 +277,11 @@ impl Poller {
             BTreeSet::from_iter(members).into_iter().flat_map(with_signature).collect()
         };
         let members = member::who_signed(&self.federation.genesis.id, &claim.message(), &candidates);
-        let tally = &mut self.shared.known.lock().tally;
+        let Known { tally, answered, .. } = &mut *self.shared.known.lock();
+        answered.extend(members.iter().filter(|_| is_an_answer).map(|member| (*member, now())));
+        if !counts {
+            return;
+        }
         let before = (tally.confirmed(), tally.fresh());
         let is_news = !members.is_empty();
         tally.hear_all(members, anchor, poll);

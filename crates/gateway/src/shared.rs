@@ -70,8 +70,9 @@ impl Gateway {
         let lags = stalled_for.is_some() || unconfirmed_for.is_none() && !(is_present && self.is_caught_up());
         let mut unbounded = self.replica_watch.with_unbounded_disks();
         unbounded.extend(self.disk_alarm.is_raised().then(|| "this gateway".into()));
+        let silent = self.progress.silent_members();
         let scarce = self.replica_watch.copies().alarm(&self.view().state);
-        Doubt { lags, stalled_for, unconfirmed_for, unbounded, scarce, cause: self.progress.doubt() }
+        Doubt { lags, stalled_for, unconfirmed_for, silent, unbounded, scarce, cause: self.progress.doubt() }
     }
 
     /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed

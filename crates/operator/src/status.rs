@@ -53,6 +53,16 @@ impl Status {
             health: alarms.health,
         })
     }
+
+    /// Whether this member answers polls while too few others do. A signer that starts then cannot catch up.
+    fn is_held_up(&self, member: &Member) -> bool {
+        let silent = self.health.as_ref().map_or(&[][..], |health| &health.missing_signers);
+        let confirms = self.status.epoch.is_some_and(|epoch| member.epochs.contains(&epoch));
+        self.status.unconfirmed_ms.is_some()
+            && confirms
+            && !silent.is_empty()
+            && !silent.contains(&member.name)
+    }
 }
 
 impl fmt::Display for Status {
@@ -120,7 +130,7 @@ impl fmt::Display for Status {
             writeln!(f, "Rotation\tto epoch {epoch}: {phase}, waiting for {awaited}")?;
         }
         writeln!(f, "\nMEMBER\tEPOCHS\tTIP\tHEARD\tPROBLEM")?;
-        self.members.iter().try_for_each(|member| write_member(f, member))?;
+        self.members.iter().try_for_each(|member| write_member(f, member, self.is_held_up(member)))?;
         write_replicas(f, &self.replicas)?;
         let params = toml::Table::try_from(&status.params).map_err(|_| fmt::Error)?;
         let params: Vec<_> = params.iter().map(|(name, value)| format!("{name}={value}")).collect();
@@ -218,12 +228,13 @@ fn write_replica(f: &mut fmt::Formatter<'_>, replica: &Replica) -> fmt::Result {
     writeln!(f, "{}\t{}\t{problem}", replica.name, replica.address)
 }
 
-fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
+fn write_member(f: &mut fmt::Formatter<'_>, member: &Member, is_held_up: bool) -> fmt::Result {
     let epochs = member.epochs.iter().map(Epoch::to_string).collect::<Vec<_>>().join(",");
     let tip = member.tip.map_or("-".into(), |tip| tip.to_string());
     let heard = member.last_report_age_ms.map_or("never".into(), |ms| format!("{} ago", span(ms)));
     let problem = match (member.present, member.proven == member.epochs) {
         _ if member.state_differs => "STATE DIFFERS",
+        (false, _) if is_held_up => "runs, but posts nothing until enough signers do",
         (false, _) => "absent",
         _ if member.able != member.proven => {
             "CANNOT SIGN: it lacks its share, its peers do not reach it, or its ledger node is down or behind"

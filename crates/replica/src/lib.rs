@@ -253,13 +253,8 @@ fn is_listed(federation: &Federation, key: &[u8; 32]) -> bool {
 /// It does not wait for the follower, which may get nowhere while the replicas wait.
 async fn explain_the_wait(status: &Status, probes: &Probes) -> Infallible {
     loop {
-        probes.explain(match status.awaited().join(", ") {
-            names if names.is_empty() => names,
-            names => format!(
-                "It waits for {names}: too few nodes can tell whether its disk is old.\n\
-                 See \"The replicas wait\" in the runbook.\n"
-            ),
-        });
+        let words = status.explain_the_wait().map(|it| it + "\nSee \"The replicas wait\" in the runbook.\n");
+        probes.explain(words.unwrap_or_default());
         tokio::time::sleep(READINESS_INTERVAL).await;
     }
 }

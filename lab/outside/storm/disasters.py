@@ -76,7 +76,7 @@ class Disasters:
         return paid["txid"]
 
     async def power_cut(self) -> None:
-        """Every process is killed at once, and one replica of the volume stays away."""
+        """Every process is killed at once, and one replica of the volume stays away, so that it must be waived."""
         play, net = self.play, self.net
         await play.recover()
         missing, names = self.rng.choice(play.replicas[:1] + play.replicas), sorted(net.processes.keys() - {"ledger"})
@@ -87,9 +87,11 @@ class Disasters:
             if name != missing:
                 net.start(name)
         net.record("fault", action="kill", nodes=names, cue="power_cut", start=start, end=back)
+        await play.waits.demand_and_waive(missing)
+        waived = now_ms()
         await self.await_payouts()
         net.record("fault", action="kill", nodes=[missing], cue=None, start=start, end=now_ms())
-        net.record("power_cut", missing=missing, back=back, end=now_ms())
+        net.record("power_cut", missing=missing, back=back, waived=waived, end=now_ms())
         net.start(missing)
 
     # The cut.

@@ -50,14 +50,12 @@ pub struct Claim {
     pub state: MemberState,
 }
 
-/// How sure a member can be that it has forgotten no block, from least to most.
+/// Whether a member can be sure that it has forgotten no block.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MemberState {
-    /// It has started from an empty folder or a copy, and has yet to catch up. It may be on any branch, so it confirms nothing.
+    /// It has yet to catch up. Its disk may be old or empty, and it may be on any branch, so it confirms nothing.
     #[default]
-    Restored = 0,
-    /// It has started from what looks like its own folder, and has yet to catch up.
-    Restarted = 1,
+    Starting = 0,
     /// It has caught up since it started.
     CaughtUp = 2,
 }

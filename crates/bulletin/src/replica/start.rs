@@ -6,9 +6,8 @@
 //! 1. The volume opened well after its start, so no earlier run can have voted in it.
 //! 2. It has followed the log to a certified block that is stamped well after its start. No later view had begun by then, and it votes
 //!    only in those. Any leader's block will do, so a liar cannot keep it waiting.
-//! 3. The [members](super::members) say that it lacks no confirmed block, and the log stands still without it. If it has forgotten
-//!    votes, it then counts among the `f` faulty replicas for the views after the newest certificate. If those members
-//!    have lost their folders, the [other replicas](hear_the_others) must bear them out.
+//! 3. The [witnesses](super::witnesses) say that it lacks no confirmed block, and the log stands still without it. If it has forgotten
+//!    votes, it then counts among the `f` faulty replicas for the views after the newest certificate.
 //!
 //! A liar whose vote the others need can be the only one to hold certificates, and hand them out as slowly as it likes. So only fresh
 //! blocks that `f + 1` replicas have count as growth. That lets a liar feign a standstill, to a replica that hears few others.
@@ -19,11 +18,14 @@ use std::{cmp::Reverse, convert::Infallible, io, sync::atomic::Ordering, time::D
 use commonware_codec::Encode;
 use commonware_consensus::{Viewable, simplex::types::Certificate};
 use commonware_p2p::{Recipients, Sender};
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{join, join_all, pending},
+};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{members, node::Node, proposer::MAX_PROPOSAL_AGE_MS, status::Wait};
-use crate::{ReplicaInfo, lock, poll::MemberState};
+use super::{node::Node, proposer::MAX_PROPOSAL_AGE_MS, witnesses};
+use crate::block::Header;
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 /// Present once this disk has been voted from, in the volume whose folder it is in.
@@ -32,8 +34,6 @@ const VOTED_FILE: &str = "voted";
 const STANDSTILL_VIEWS: u32 = 3;
 /// The same for a new disk.
 const NEW_DISK_STANDSTILL_VIEWS: u32 = 15;
-/// To lose every disk looks like a founding. Members that still have the log get this long to say so.
-const FOUNDING_PAUSE: Duration = Duration::from_secs(10);
 
 /// A block that a replica proved final.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,10 +50,10 @@ impl Tip {
 }
 
 /// What the other replicas said.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct Survey {
-    /// Those that did not answer.
-    silent: Vec<ReplicaInfo>,
+    /// How many did not answer.
+    silent: usize,
     /// The newest block that any of them has.
     newest: Tip,
     /// The newest that `f + 1` have, so that an honest one will serve it.
@@ -85,54 +85,26 @@ async fn outwait_lost_votes(node: &Node, has_voted: bool) {
         follow_past(node, started, newest.timestamp_ms).await;
         node.log.reached(newest.height).await;
     };
+    let patience = view_timeout * if has_voted { STANDSTILL_VIEWS } else { NEW_DISK_STANDSTILL_VIEWS };
+    let still = async { standstill(node, survey.clone().await.common, patience).await }.shared();
     let be_needed = async {
-        let members = tokio::select! {
-            state = members::catch_up(node, MemberState::Restored) => state,
-            () = founding(node, view_timeout), if node.number == 0 => MemberState::Restored,
-        };
-        if members == MemberState::Restored {
-            tokio::select! {
-                () = hear_the_others(node, 4 * view_timeout) => {}
-                // Members that have kept their folders may only be late.
-                _ = members::catch_up(node, MemberState::Restarted) => {}
-            }
+        // It watches the log meanwhile, so that it can vote as soon as the last witness is heard or waived.
+        tokio::select! {
+            () = witnesses::hear(node) => {}
+            _ = join(still.clone(), pending::<()>()) => {}
         }
-        let common = survey.clone().await.common;
+        survey.clone().await;
         if has_voted || node.knows_of_a_block() {
-            let views = if has_voted { STANDSTILL_VIEWS } else { NEW_DISK_STANDSTILL_VIEWS };
-            standstill(node, common, view_timeout * views).await;
+            let (stood_at, latest) = (still.await, survey_quorum(node, view_timeout).await.common);
+            if !is_still(node, stood_at, latest, patience).await {
+                standstill(node, latest, patience).await;
+            }
             tracing::warn!(lost_disk = !has_voted, "the log stands still without this replica");
         }
     };
     tokio::select! {
         () = follow => {}
         () = be_needed => {}
-    }
-}
-
-/// Resolves once all the other replicas answer, and nobody has shown a block or named another volume. So the log can tell operators
-/// which members have yet to start. A stranger can only make it wait for the members, as the first key must anyway.
-async fn founding(node: &Node, patience: Duration) {
-    sleep(FOUNDING_PAUSE).await;
-    let is_doubted = || node.knows_of_a_block() || node.may_be_past.load(Ordering::Relaxed);
-    while !survey(node, patience).await.silent.is_empty() || is_doubted() {
-        sleep(patience).await;
-    }
-}
-
-/// Resolves once all the other replicas have shown their newest certificates, or `f + 1` that vote already. One of those has voted for
-/// the last final block, or has caught up with it.
-async fn hear_the_others(node: &Node, patience: Duration) {
-    let mut wait = Wait::new(&node.status);
-    loop {
-        let voters = lock(&node.heard_voting).clone();
-        let Survey { silent, .. } = survey(node, patience).await;
-        let heard = voters.iter().filter(|voter| silent.iter().all(|it| it.key != voter.as_ref()));
-        if silent.is_empty() || heard.count() > node.cluster.max_faulty() {
-            return;
-        }
-        wait.tell(silent.into_iter().map(|replica| replica.name));
-        sleep(ASK_EVERY).await;
     }
 }
 
@@ -165,28 +137,31 @@ async fn follow_past(node: &Node, started: Instant, shown_ms: u64) {
     }
 }
 
-/// Resolves once the others' log has not grown for `patience`, and this replica has all of it.
-async fn standstill(node: &Node, mut before: Tip, patience: Duration) {
+/// Resolves once the others' log has not grown for `patience`, and this replica has all of it. Gives its end.
+async fn standstill(node: &Node, mut before: Tip, patience: Duration) -> Tip {
     loop {
         sleep(patience).await;
         let latest = survey_quorum(node, patience).await.common;
-        if !latest.is_growth(before, node.now_ms(), node.config.timing().max_clock_skew_ms)
-            && timeout(patience, node.log.reached(latest.height)).await.is_ok()
-        {
-            return;
+        if is_still(node, before, latest, patience).await {
+            return latest;
         }
         before = latest;
     }
+}
+
+async fn is_still(node: &Node, before: Tip, latest: Tip, patience: Duration) -> bool {
+    !latest.is_growth(before, node.now_ms(), node.config.timing().max_clock_skew_ms)
+        && timeout(patience, node.log.reached(latest.height)).await.is_ok()
 }
 
 /// Without the rest of a quorum there is nothing to vote on, nor a way to know what was missed. So silence is
 /// never taken for a standstill.
 async fn survey_quorum(node: &Node, patience: Duration) -> Survey {
     let mut others = survey(node, patience).await;
-    if others.silent.len() > node.cluster.max_faulty() {
+    if others.silent > node.cluster.max_faulty() {
         tracing::info!("waiting until enough other replicas answer on their client ports");
     }
-    while others.silent.len() > node.cluster.max_faulty() {
+    while others.silent > node.cluster.max_faulty() {
         sleep(ASK_EVERY).await;
         others = survey(node, 4 * Duration::from_millis(node.config.timing().view_timeout_ms)).await;
     }
@@ -196,23 +171,13 @@ async fn survey_quorum(node: &Node, patience: Duration) -> Survey {
 async fn survey(node: &Node, patience: Duration) -> Survey {
     let mut others = node.cluster.replicas.clone();
     others.remove(node.me.expect("only a replica that the volume lists asks"));
-    let heads = join_all(others.iter().map(|replica| timeout(patience, node.cluster.head_of(replica)))).await;
-    let (mut survey, mut tips) = (Survey::default(), Vec::new());
-    for (replica, head) in others.into_iter().zip(heads) {
-        let Ok(Ok(head)) = head else {
-            survey.silent.push(replica);
-            continue;
-        };
-        if let Some((header, certificate)) = head.certified
-            && node.verifier.certifies(&certificate, &header.hash())
-        {
-            node.note(&certificate);
-            tips.push(Tip { height: header.height, timestamp_ms: header.timestamp_ms });
-        }
-    }
+    let heads = join_all(others.iter().map(|replica| timeout(patience, node.note_head_of(replica)))).await;
+    let heads = Vec::from_iter(heads.into_iter().filter_map(|head| head.ok()?.ok()));
+    let tip = |header: &Header| Tip { height: header.height, timestamp_ms: header.timestamp_ms };
+    let mut tips = Vec::from_iter(heads.iter().flatten().map(tip));
     tips.sort_by_key(|&tip| Reverse(tip));
     let nth = |place: usize| tips.get(place).copied().unwrap_or_default();
-    Survey { newest: nth(0), common: nth(node.cluster.max_faulty()), ..survey }
+    Survey { silent: others.len() - heads.len(), newest: nth(0), common: nth(node.cluster.max_faulty()) }
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use bulletin::{Block, Cluster, Reader};
 use follower::Doubt;
 
 use crate::{
-    load::{eventually, until, until_all_vote, until_it_awaits, until_voting},
+    load::{eventually, until, until_all_vote, until_it_awaits, until_voting, waive},
     members::{EVERYONE, Members},
     restarts::{append, assert_goes_on_from, found, make_a_keeper, roll_back, wipe, without},
     testnet::{NOWHERE, Testnet, relay::Route},
@@ -42,6 +42,9 @@ async fn assert_outlived(before: &[Block], mut net: Testnet, mut members: Member
     (0..4).for_each(|index| wipe(&net, index));
     net.ignores_the_members = false;
     net.start_all();
+    if holders == 3 {
+        waive(&net, &[0, 1, 2, 3], "signer s3").await;
+    }
     assert!(members.confirm_an_entry(&wiped, &net.cluster).await.starts_with(before));
     members.assert_one_history();
 }
@@ -68,8 +71,7 @@ async fn an_entry_outlives_the_replicas_disks(holders: usize) {
     let mut net = found(net).await;
     members.start_all(&net.cluster).await;
     for run in holders..4 {
-        // With an intact seal, its word for the false branch will count.
-        members.until_sealed().await;
+        members.until_caught_up().await;
         members.stop(run);
     }
     let before = confirm_without_the_last_replica(&mut net, &members).await;
@@ -94,8 +96,8 @@ async fn a_confirmed_entry_outlives_those_disks_although_one_member_never_had_it
 async fn members_that_keep_running_give_old_disks_the_entry_back_and_the_log_goes_on() {
     let mut net = Testnet::new(4);
     let mut members = Members::of(&mut net);
-    let mut net = found(net).await;
     members.start_all(&net.cluster).await;
+    let mut net = found(net).await;
     let before = confirm_without_the_last_replica(&mut net, &members).await;
     lose_the_entry(&mut net);
     net.start_all();
@@ -138,8 +140,9 @@ async fn a_liar_denies_an_entry(forget: fn(&Testnet, usize), asks_the_members: b
     if !asks_the_members {
         return assert_outlived(&before, net, members, 4).await;
     }
-    until_it_awaits(&net, 1, EVERYONE).await;
+    until_it_awaits(&net, 1, &format!("b3, {EVERYONE}")).await;
     members.start_all(&net.cluster).await;
+    waive(&net, &[1], "b3").await;
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
@@ -217,9 +220,12 @@ async fn two_replicas_that_run_twice_get_only_one_branch_confirmed() {
     for (run, member, side) in
         [(0, 0, &first), (1, 1, &first), (2, 2, &first), (3, 3, &second), (4, 0, &second)]
     {
-        members.forge_a_seal(run);
         members.start(run, member, side).await;
     }
+    // A starting member vouches for nothing. So a third lies for a moment, which lets those two catch up with their branch.
+    let helper = members.stand_at(1, &before[0], &second);
+    members.until_caught_up().await;
+    drop(helper);
     let (way_out, confirming) = (Route::new(0), members.gateway(&first).await);
     way_out.cut(true);
     second.replicas[2].client_address.clone_from(&net.cluster.replicas[2].client_address);

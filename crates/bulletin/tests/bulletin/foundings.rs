@@ -17,7 +17,7 @@ async fn after_the_loss() -> (Testnet, Members, Vec<Block>) {
     members.start_all(&net.cluster).await;
     net.start_all();
     until_all_vote(&net, &[0, 1, 2, 3], 1).await;
-    members.until_sealed().await;
+    members.until_caught_up().await;
     let log = append(&net.cluster).await;
     members.until_all_have(&log).await;
     members.stop_all();
@@ -52,11 +52,13 @@ async fn a_stranger_who_asks_for_another_volume_stops_no_founding_that_the_membe
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a rival log has begun")]
-async fn known_bug_288_replicas_that_have_all_lost_their_disks_wait_though_no_other_node_runs() {
-    let (mut net, _members, log) = after_the_loss().await;
+async fn replicas_that_have_all_lost_their_disks_wait_though_no_other_node_runs() {
+    let (mut net, mut members, log) = after_the_loss().await;
     net.start_all();
     if let Ok(first) = timeout(12 * LONG, block_at(net.cluster.clone(), 1)).await {
         assert_eq!(first.unwrap().hash, log[0].hash, "a rival log has begun");
     }
+    until_it_awaits(&net, 0, EVERYONE).await;
+    members.start_all(&net.cluster).await;
+    assert_goes_on_from(&log, &net.cluster, &members).await;
 }

@@ -37,10 +37,24 @@ pub async fn until_voting(net: &Testnet, index: usize, starts: usize) {
     until("a replica to vote", || net.log(index).matches("voting").count() >= starts).await;
 }
 
-/// Until this starting replica says that it waits for these members.
+/// Until this starting replica says that it waits for just these nodes.
 pub async fn until_it_awaits(net: &Testnet, index: usize, names: &str) {
-    let says_so = || net.log(index).rsplit("voting").next().unwrap().contains(&format!("waits for {names}"));
-    until("a replica to say for whom it waits", says_so).await;
+    let says_so = || {
+        let log = net.log(index);
+        let last = log.rsplit("voting").next().unwrap().rsplit_once("It waits for ");
+        last.is_some_and(|(_, awaited)| awaited.starts_with(&format!("{names}:")))
+    };
+    until(&format!("replica {index} to say that it waits for {names}"), says_so).await;
+}
+
+/// These replicas must wait for just those nodes, until their operators waive them.
+pub async fn waive(net: &Testnet, replicas: &[usize], names: &str) {
+    for &index in replicas {
+        until_it_awaits(net, index, names).await;
+    }
+    for &index in replicas {
+        std::fs::write(net.setups[index].config.waiver_file(), names).unwrap();
+    }
 }
 
 /// `starts` counts this start too.

@@ -141,7 +141,6 @@ impl Members {
     pub fn deny_all(&self, seen: &Cluster) -> JoinSet<Infallible> {
         let attend = |member| {
             let (member, cluster) = (self.answerer(member, seen), seen.clone());
-            member.set_state(poll::MemberState::Restarted);
             async move { member.attend(&cluster).await }
         };
         (0..4).map(attend).collect()
@@ -151,23 +150,16 @@ impl Members {
         follower::member::new(Digest(seen.namespace), Arc::clone(&self.identities[member]))
     }
 
-    /// From then on, they can tell a restart from a lost disk.
-    pub async fn until_sealed(&self) {
-        let is_sealed = |run| self.folder.path().join(format!("{run}/seal")).exists();
-        until("the members to catch up", || self.running.keys().all(is_sealed)).await;
+    pub async fn until_caught_up(&self) {
+        for progress in self.progress() {
+            until("a member to catch up", || progress.is_caught_up()).await;
+        }
     }
 
     /// A block is confirmed once a quorum has it, so the last member may still lack it.
     pub async fn until_all_have(&self, log: &[Block]) {
         let has_it = |member: &Node| member.last() >= log.len() as u64;
         until("every member to have the entry", || self.running.values().all(has_it)).await;
-    }
-
-    /// A later run will take its empty folder for the one that it last worked from, as after an old image of the whole disk.
-    pub fn forge_a_seal(&self, run: usize) {
-        let [file, folder] = ["seal", "records"].map(|name| self.folder.path().join(format!("{run}/{name}")));
-        fs::create_dir_all(&folder).unwrap();
-        service::Seal { file, folder }.set().unwrap();
     }
 
     /// Gives a later run a backup of one that has been stopped.

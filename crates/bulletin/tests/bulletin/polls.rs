@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 
 use crate::{
     frames::{self, ASK_HEAD, HEAD, RECORD},
-    load::{eventually, until},
+    load::{eventually, until, waive},
     members::{Members, Node},
     restarts::{append, wipe, without},
     testnet::{
@@ -41,9 +41,13 @@ fn by(route: &Route, cluster: &Cluster) -> Cluster {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nothing_is_shown_or_read_while_fewer_than_t_members_run() {
-    let (net, mut members) = started(Testnet::new(4)).await;
-    let gateway = members.gateway(&net.cluster).await;
+    let mut net = Testnet::new(4);
+    let mut members = Members::of(&mut net);
+    members.start_all(&net.cluster).await;
     members.stop(0);
+    net.start_all();
+    let gateway = members.gateway(&net.cluster).await;
+    waive(&net, &[0, 1, 2, 3], "signer s0").await;
     let confirmed = members.confirm_an_entry(&gateway, &net.cluster).await.len() as u64;
     assert!(eventually("a read", gateway.progress.present()).await.0 >= confirmed);
 
@@ -165,11 +169,13 @@ async fn members_that_have_not_caught_up_since_their_start_count_for_no_read() {
         replica.client_address = relay::listen(move |client| stand_at(old, client, setup.clone()));
     }
     for member in 0..4 {
-        members.forge_a_seal(4 + member);
         members.start(4 + member, member, &behind).await;
     }
     let gateway = members.gateway(&behind).await;
-    until("their anchors to confirm an old block", || (1..=old).contains(&gateway.last())).await;
+    until("all to stand at the old block", || {
+        (4..8).all(|run| members.run(run).last() == old) && gateway.progress.newest().position().0 == old
+    })
+    .await;
     let none = Some(Doubt::TooFew { answered: 0, needed: 3 });
     until("the gateway to have the heads, and no answers", || gateway.progress.doubt() == none).await;
     assert_eq!(gateway.present_within(1).await, None);

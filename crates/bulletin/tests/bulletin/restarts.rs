@@ -8,7 +8,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    load::{Load, eventually, read, until, until_all_vote, until_it_awaits, until_voting},
+    load::{Load, eventually, read, until, until_all_vote, until_it_awaits, until_voting, waive},
     members::{EVERYONE, Members, Node},
     testnet::{NOWHERE, Testnet, relay},
 };
@@ -55,10 +55,14 @@ pub fn without(cluster: &Cluster, index: usize) -> Cluster {
 pub async fn make_a_keeper(net: &Testnet, keeper: usize, paused: usize) -> Vec<Block> {
     net.pause(paused);
     let log = append(&without(&net.cluster, paused)).await;
-    let index = net.setups[keeper].config.log_folder(0).join("index");
+    until_archived(net, keeper, &log).await;
+    log
+}
+
+async fn until_archived(net: &Testnet, replica: usize, log: &[Block]) {
+    let index = net.setups[replica].config.log_folder(0).join("index");
     until("a replica to archive the log", || fs::metadata(&index).unwrap().len() / 8 >= log.len() as u64)
         .await;
-    log
 }
 
 pub fn roll_back(net: &Testnet, index: usize) {
@@ -80,7 +84,7 @@ async fn found_with_members(mut net: Testnet) -> (Testnet, Members, Node) {
     members.start_all(&net.cluster).await;
     let gateway = members.gateway(&net.cluster).await;
     let net = found(net).await;
-    members.until_sealed().await;
+    members.until_caught_up().await;
     (net, members, gateway)
 }
 
@@ -110,11 +114,12 @@ async fn three_wait_for_the_members(forget: fn(&Testnet, usize)) {
     (1..4).for_each(|index| net.kill(index));
     (1..4).for_each(|index| forget(&net, index));
     (1..4).for_each(|index| net.start(index));
-    until_it_awaits(&net, 1, EVERYONE).await;
+    until_it_awaits(&net, 1, &format!("b0, {EVERYONE}")).await;
     sleep(LONG).await;
     assert!((1..4).all(|index| votes_cast(&net, index) == 1), "a replica did not wait");
     let three = without(&net.cluster, 0);
     members.start_all(&three).await;
+    waive(&net, &[1, 2, 3], "b0").await;
     assert_goes_on_from(&before, &three, &members).await;
     net.resume(0);
     assert_the_others_go_on_from(&before, &net.cluster, &members).await;
@@ -130,7 +135,7 @@ async fn three_empty_disks_are_no_founding() {
     three_wait_for_the_members(wipe).await;
 }
 
-/// Only replica 0 still has the entry, and it is paused. But for the folders, this would look like a power cut.
+/// Only replica 0 still has the entry, and it is paused. To the others, this looks like a power cut.
 async fn all_but_one_replica_forget(are_wiped: bool) {
     let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
     if !are_wiped {
@@ -167,6 +172,13 @@ async fn empty_disks_wait_for_the_last_replica_if_the_members_disks_are_empty_to
     all_but_one_replica_forget(true).await;
 }
 
+async fn assert_the_others_wait_for_replica_0(net: &Testnet) {
+    tokio::select! {
+        () = until_it_awaits(net, 2, "b0").then(|()| sleep(LONG)) => {}
+        () = until("a vote", || (1..4).any(|index| votes_cast(net, index) > 1)) => panic!("a replica did not wait"),
+    }
+}
+
 /// The replicas' old files come back into the very folders that they last worked from.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn images_of_replicas_wait_for_the_last_one_if_the_members_disks_are_empty() {
@@ -186,17 +198,14 @@ async fn images_of_replicas_wait_for_the_last_one_if_the_members_disks_are_empty
     for member in 0..4 {
         members.start(4 + member, member, &net.cluster).await;
     }
-    tokio::select! {
-        () = until_it_awaits(&net, 2, "b0").then(|()| sleep(LONG)) => {}
-        () = until("a vote", || (1..4).any(|index| votes_cast(&net, index) > 1)) => panic!("a replica did not wait"),
-    }
+    assert_the_others_wait_for_replica_0(&net).await;
     net.resume(0);
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
-/// Two members have kept their folders, which is enough. But one of them starts late.
+/// Two members have kept their folders, and one of them starts late.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_late_member_ends_the_wait_for_a_dead_replica() {
+async fn a_late_member_is_awaited_beside_a_dead_replica() {
     let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
     net.kill(0);
     let before = members.confirm_an_entry(&gateway, &net.cluster).await;
@@ -207,29 +216,33 @@ async fn a_late_member_ends_the_wait_for_a_dead_replica() {
     for (run, member) in [(4, 0), (5, 1), (2, 2)] {
         members.start(run, member, &net.cluster).await;
     }
-    until_it_awaits(&net, 1, "b0").await;
+    until_it_awaits(&net, 1, "b0, signer s3").await;
     members.start(3, 3, &net.cluster).await;
+    waive(&net, &[1, 2, 3], "b0").await;
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a confirmed block was replaced")]
-async fn known_bug_136_old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
+async fn old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
     let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
     // A backup with a certificate whose block only replica 0 has would make them wait by luck.
     make_a_keeper(&net, 3, 0).await;
     (1..4).for_each(|index| back_up(&net, index));
     net.resume(0);
     let before = members.confirm_an_entry(&gateway, &net.cluster).await;
+    until_archived(&net, 0, &before).await;
     members.stop_all();
     drop(gateway);
     net.kill_all();
     (1..4).for_each(|index| roll_back(&net, index));
+    // An image may even hold the waiver of an earlier day.
+    (1..4).for_each(|index| fs::write(net.setups[index].config.waiver_file(), "b0").unwrap());
     (1..4).for_each(|index| net.start(index));
     for member in 0..4 {
-        members.forge_a_seal(4 + member);
         members.start(4 + member, member, &net.cluster).await;
     }
+    assert_the_others_wait_for_replica_0(&net).await;
+    net.start(0);
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
@@ -245,10 +258,10 @@ async fn beside_a_dead_replica_another_can_be_wiped_with_all_the_members() {
     for member in 0..4 {
         members.start(4 + member, member, &net.cluster).await;
     }
+    waive(&net, &[1], "b0").await;
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
-/// Two members are too few, and one is enough to show that this is no founding.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn four_empty_disks_wait_for_a_quorum_of_members_that_are_starting_too() {
     let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
@@ -273,7 +286,7 @@ async fn four_empty_disks_wait_for_a_quorum_of_members_that_are_starting_too() {
 
 /// No disk is lost, so even the blocks that were only final must stay.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn after_each_power_cut_the_log_goes_on_without_one_replica_and_one_member() {
+async fn after_each_power_cut_the_log_goes_on_once_a_missing_replica_and_member_are_waived() {
     let mut net = Testnet::new(4);
     let mut members = Members::of(&mut net);
     net.start_all();
@@ -281,7 +294,7 @@ async fn after_each_power_cut_the_log_goes_on_without_one_replica_and_one_member
     let gateway = members.gateway(&net.cluster).await;
     let load = Load::start(&net.cluster).await;
     until_all_vote(&net, &[0, 1, 2, 3], 1).await;
-    members.until_sealed().await;
+    members.until_caught_up().await;
     for missing in 0..4 {
         net.kill_all();
         members.stop_all();
@@ -289,6 +302,7 @@ async fn after_each_power_cut_the_log_goes_on_without_one_replica_and_one_member
             net.start(index);
             members.start(index, index, &net.cluster).await;
         }
+        waive(&net, &net.running(), &format!("b{missing}, signer s{missing}")).await;
         load.flows(10).await;
         let height = load.height();
         until("the new blocks to be confirmed", || gateway.last() >= height).await;
@@ -395,10 +409,11 @@ async fn replicas_skip_no_block_that_may_be_confirmed_until_a_quorum_denies_it()
     for member in 1..3 {
         members.start(member, member, &net.cluster).await;
     }
-    until_it_awaits(&net, 1, "signer s0, signer s3").await;
+    until_it_awaits(&net, 1, "b0, signer s0 (ahead), signer s3").await;
     let grows = timeout(Duration::from_secs(8), append(&net.cluster)).await;
     assert!(grows.is_err(), "they went on without a block that may be confirmed");
     members.start(3, 3, &net.cluster).await;
+    waive(&net, &[1, 2, 3], "b0, signer s0 (ahead)").await;
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
@@ -475,7 +490,7 @@ async fn members_that_are_wiped_in_turn_beside_a_forked_log_lose_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_founding_waits_for_every_replica_and_for_no_member() {
+async fn a_founding_waits_for_every_replica_and_every_member() {
     let mut net = Testnet::new(4);
     let mut members = Members::of(&mut net);
     (0..3).for_each(|index| net.start(index));
@@ -487,5 +502,10 @@ async fn a_founding_waits_for_every_replica_and_for_no_member() {
     members.stop_all();
     net.kill_all();
     net.start_all();
-    append(&net.cluster).await;
+    until_it_awaits(&net, 0, EVERYONE).await;
+    for member in 0..3 {
+        members.start(member, member, &net.cluster).await;
+    }
+    waive(&net, &[0, 1, 2, 3], "signer s3").await;
+    assert_goes_on_from(&[], &net.cluster, &members).await;
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bitcoin::{Amount, Network, ScriptBuf};
-use bulletin::{AdmitAll, Replica, poll};
+use bulletin::{AdmitAll, Replica};
 use federation::{
     Checkpoint, Key, Params, Position, Request, RequestId, State, Statement, Timestamp,
     genesis::{self, BalancesFile, Charter},
@@ -119,7 +119,6 @@ impl Site {
     fn stand_in_for(&self, member: &Member) {
         let (federation, identity) = (self.federation.clone(), Arc::clone(&member.identity));
         let member = follower::member::new(federation.genesis.id, identity);
-        member.set_state(poll::MemberState::Restarted);
         self.stand_ins.lock().unwrap().spawn(async move {
             loop {
                 let volumes = federation.volumes();

@@ -134,6 +134,11 @@ async fn every_append_is_where_its_writer_says_while_replicas_come_and_go() {
     let site = Arc::new(Site::new());
     site.start_replica();
     site.make_key(&site.founder).await;
+    // Only a signer that has caught up lets replicas that have just started do without one that is down.
+    site.stop_the_stand_ins();
+    let mut signer = site.follow(site.signer("signer")).await;
+    until(&mut signer, |update| update.caught_up).await.unwrap();
+    tokio::spawn(async move { while signer.next().await.is_ok() {} });
     let spares = ["b2", "b3", "b4", "b5", "b6"].map(|name| Spare::start(&site, name));
     let mut follower = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
     let writer = follower.writer(LINGER);

@@ -8,7 +8,7 @@ const ALL: &[(&str, &str, &str)] = &[
     ("log_stalled", "The log stands still", "Start the replicas that are down, with their data folders. If they run, check their clocks, and this gateway's path to them. Nothing is lost meanwhile."),
     ("unconfirmed", "Too few signers confirm the log", "Start the missing signers, with their data folders, and see that they reach a replica. Nothing is lost, and service resumes by itself."),
     ("log_forked", "The log has forked", "Stop every second copy of a replica. Empty no data folder, and follow the runbook."),
-    ("replicas_waiting", "The replicas cannot start voting", "Start the nodes that they name, with their data folders."),
+    ("replicas_waiting", "The replicas cannot start voting", "Start the nodes that they name, with their data folders. If that cannot be done, each waiting replica's operator waives them, by writing the names in its `/readyz` to `bulletin/vote-without-witnesses` in its data folder. That gives up any block that only they hold, and does not stand in for a quorum."),
     ("halted", "Halted by a deep reorganisation", "Once the members' ledger nodes agree on a chain, vote on `custody motion new resume`, unless that is done."),
     ("books_unbalanced", "The books do not balance", "Stop the gateways, empty no data folder, and keep the evidence with `custody log export`."),
     ("paused", "Withdrawals are paused", "Ask the voters why. Each ends its vote with `custody pause --withdraw`."),

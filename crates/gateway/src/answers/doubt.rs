@@ -1,6 +1,6 @@
 //! Why a gateway's answers are old, for its operator.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use federation::{Card, State};
 
@@ -13,6 +13,8 @@ pub(crate) struct Doubt {
     pub stalled_for: Option<Duration>,
     /// For how long the members have confirmed none of the blocks that it has.
     pub unconfirmed_for: Option<Duration>,
+    /// The members that then answer no poll.
+    pub silent: BTreeSet<String>,
     /// The nodes that cannot keep their disks within their limits.
     pub unbounded: Vec<String>,
     /// Which finished volumes have too few copies, if any do.
@@ -32,7 +34,7 @@ impl Doubt {
         Some(format!("{who} The other alarms, and the members' health, are from unconfirmed blocks."))
     }
 
-    /// `state` is the newest, whose reports show who has stopped.
+    /// `state` is the newest.
     pub fn who_fails_to_confirm(&self, state: &State) -> Option<String> {
         let seconds = self.unconfirmed_for?.as_secs();
         let mut text =
@@ -41,7 +43,7 @@ impl Doubt {
             text += &format!(" The cause: {cause}.");
         }
         for committee in state.confirmers() {
-            let is_absent = |card: &&Card| !state.is_present(&card.identity);
+            let is_absent = |card: &&Card| self.silent.contains(&card.name);
             let absent: Vec<_> = committee.members.iter().filter(is_absent).map(|card| &*card.name).collect();
             let (threshold, size) = (committee.threshold, committee.members.len());
             text += &format!(" It takes {threshold} of {size} signers.");

@@ -31,7 +31,10 @@ impl Evidence {
     pub fn health(&self) -> Health {
         let ((level, title, cause, advice), (requests, requests_reason)) = (self.finding(), self.intake());
         let margin = self.keys.iter().map(|key| key.margin).min();
-        let missing: BTreeSet<_> = self.keys.iter().flat_map(|key| &key.missing).collect();
+        let missing: BTreeSet<_> = match self.doubt.unconfirmed_for {
+            Some(_) => self.doubt.silent.iter().collect(),
+            None => self.keys.iter().flat_map(|key| &key.missing).collect(),
+        };
         Health {
             level,
             title: title.into(),
@@ -52,6 +55,10 @@ impl Evidence {
             (Unknown, "This gateway cannot tell", cause.into(), advice)
         };
         let can_help = |sponsor: &SponsorWallet| sponsor.state == SponsorState::Ready;
+        // It explains any stall, and says how to end it.
+        if let Some(wait) = self.alarms.iter().find(|alarm| alarm.code == "replicas_waiting") {
+            return (Critical, &wait.title, wait.message.clone(), &wait.advice);
+        }
         match (self.alarms.first(), self.deferral, &self.shed) {
             (Some(first), ..) if self.doubt.lags => match self.stall() {
                 Some(cause) => (Critical, &first.title, cause, &first.advice),

@@ -87,8 +87,16 @@ impl Operator {
     }
 
     async fn is_ready(url: &str) -> bool {
-        let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        http.get(format!("{url}/readyz")).send().await.is_ok_and(|answer| answer.status() == 200)
+        Self::readiness(url).await.is_ok_and(|answer| answer.status() == 200)
+    }
+
+    /// The words of its `/readyz`.
+    pub async fn replica_says(&self) -> Option<String> {
+        Self::readiness(&self.replica_url()).await.ok()?.text().await.ok()
+    }
+
+    async fn readiness(url: &str) -> reqwest::Result<reqwest::Response> {
+        reqwest::Client::builder().no_proxy().build().unwrap().get(format!("{url}/readyz")).send().await
     }
 }
 

@@ -81,7 +81,7 @@ async fn replicas_that_restart_beside_a_dead_one_say_for_whom_they_wait_until_t_
     let words = [
         "STALLED",
         "CRITICAL (replicas_waiting)",
-        "bob waits for signer carol, signer dave. carol waits for signer carol, signer dave.",
+        "Awaited by bob, carol: signer carol, signer dave.",
         "; waits for signer carol, signer dave",
     ];
     let says_why = |it: &String| words.iter().all(|words| it.contains(words));
@@ -576,6 +576,52 @@ async fn after_a_power_cut_status_names_the_signers_that_the_replicas_wait_for()
     let words =
         ["CRITICAL (log_stalled)", "CRITICAL (replicas_waiting)", "; waits for signer carol, signer dave\n"];
     await_status_of_the_log(&founders, &words).await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_an_operator_who_stays_away_is_named_and_can_be_waived() {
+    let mut founders = Founders::found().await;
+    founders.operators[0].hot.kill("gateway").await;
+    for operator in &mut founders.operators {
+        operator.hot.kill("bulletin").await;
+        operator.hot.kill("signer").await;
+    }
+    for operator in &mut founders.operators[..DAVE] {
+        operator.hot.start("bulletin");
+        operator.hot.start("signer");
+    }
+    founders.operators[0].hot.start("gateway");
+    let words = [
+        "critical: The replicas cannot start voting",
+        "Awaited by alice, bob, carol: dave, signer dave.",
+        "bulletin/vote-without-witnesses",
+    ];
+    await_status_of_the_log(&founders, &words).await;
+
+    founders.operators[BOB].hot.set("AWAITED", "dave").step("waive").await;
+    let words =
+        ["It waits for signer dave:", "bulletin/vote-without-witnesses. That file is there, but lacks"];
+    let says_so = |said: &String| words.iter().all(|words| said.contains(words));
+    eventually("Bob's /readyz", async || founders.operators[BOB].replica_says().await.filter(says_so)).await;
+    for operator in &mut founders.operators[..DAVE] {
+        operator.hot.set("AWAITED", "dave, signer dave").step("waive").await;
+    }
+    founders.alice().await_json("status", "/caught_up", true).await;
+    founders.assert_pays().await;
+}
+
+#[tokio::test]
+async fn a_signer_that_restarts_beside_too_few_others_is_not_called_absent() {
+    let mut founders = Founders::found_with("--set presence_ms=6000").await;
+    for operator in [DAVE, CAROL, BOB] {
+        founders.operators[operator].hot.kill("signer").await;
+    }
+    founders.operators[BOB].hot.start("signer");
+    let words = ["Absent: carol, dave.", "runs, but posts nothing until enough signers do"];
+    let says_so = |said: &String| words.iter().all(|words| said.contains(words));
+    eventually("the status", async || Some(founders.alice().run("custody status").await).filter(says_so))
+        .await;
+    founders.alice().await_json("status", "/health/missing_signers", vec!["carol", "dave"]).await;
 }
 
 #[tokio::test]

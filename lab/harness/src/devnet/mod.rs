@@ -18,6 +18,7 @@ mod readiness;
 mod renewal;
 pub(crate) mod signals;
 mod votes;
+mod waiver;
 mod watchdog;
 
 use std::{

@@ -11,8 +11,18 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 impl Node {
     /// The body of a successful answer.
     pub(super) async fn probe(&self, path: &str) -> Result<String> {
+        Ok(self.get(path).await?.error_for_status()?.text().await?)
+    }
+
+    /// The nodes that this replica's `/readyz` says it waits for, between commas.
+    pub async fn awaited(&self) -> Option<String> {
+        let words = self.get("readyz").await.ok()?.text().await.ok()?;
+        Some(words.split_once("It waits for ")?.1.split_once(':')?.0.to_owned())
+    }
+
+    async fn get(&self, path: &str) -> Result<reqwest::Response> {
         let http = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build()?;
-        Ok(http.get(format!("{}/{path}", self.url())).send().await?.error_for_status()?.text().await?)
+        Ok(http.get(format!("{}/{path}", self.url())).send().await?)
     }
 }
 

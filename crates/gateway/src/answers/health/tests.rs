@@ -20,6 +20,7 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
             lags: false,
             stalled_for: None,
             unconfirmed_for: None,
+            silent: BTreeSet::new(),
             unbounded,
             scarce: None,
             cause: None,

@@ -193,6 +193,7 @@ async fn the_dead_replicas_return_and_go_on_with_the_old_volume() -> Result<()> 
     Stops::of(&devnet, &OLD[..3])?.cut(&devnet, &SPARE, &OLD[..3])?;
     devnet.start_together(&names(&SPARE))?;
     unaware.iter().try_for_each(|node| devnet.resume(node))?;
+    devnet.waive(&SPARE, "signer s4").await?;
     let last_kept = cut::read(&devnet.dir().join("cut-1"))?.cut.position;
     await_metric(&devnet, "s4", "follower_position", last_kept.0 as f64 + 20.0).await?;
     await_alarm(&devnet, 1, "unconfirmed", "It takes 3 of 4 signers.").await?;
@@ -265,6 +266,7 @@ async fn of_two_rival_cuts_only_the_one_with_a_quorum_answers() -> Result<()> {
     assert!(clients.acknowledged_up_to(0) <= last_kept);
     devnet.wipe("s3").await?;
     devnet.start("s3").await?;
+    devnet.waive(&FOUNDING, "signer s4").await?;
     clients.are_served_by(0).await?;
     assert!(clients.acknowledged_up_to(1) <= last_kept);
     devnet.wipe("g2").await?;
@@ -349,6 +351,7 @@ async fn the_log_is_cut_before_the_old_committee_is_relieved() -> Result<()> {
     devnet.rotate(&Rotation::to("s5-s8")?).await?;
     devnet.kill_together(&names(&OLD[..2]))?;
     devnet.start_together(&names(&NEW))?;
+    replicas::let_catch_up(&devnet, &devnet.federation().cluster(), &NEW, &OLD[..1]).await?;
     let is_active = async || {
         let state = federation(&devnet)?.unconfirmed_state().await?;
         Ok((state.confirmers().count() == 2).then(|| state.position()))

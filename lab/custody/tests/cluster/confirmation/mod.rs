@@ -85,17 +85,21 @@ async fn no_answer_is_lost_when_all_replicas_are_rolled_back_and_then_all_are_wi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn after_each_power_cut_payouts_resume_without_one_replica() -> Result<()> {
+async fn after_each_power_cut_payouts_resume_once_the_missing_nodes_are_waived() -> Result<()> {
     let (devnet, clients) = under_load(0).await?;
     let running = devnet.processes().into_iter().filter(|(node, _)| node.role != Role::Ledger);
     let all: Vec<_> = running.map(|(node, _)| node.name.clone()).collect();
-    for (missing, wiped) in [(&["b1"][..], None), (&["b2", "s2"], None), (&["b3"], Some("b4"))] {
+    let cuts =
+        [(&["b1"][..], None, "b1"), (&["b2", "s2"], None, "b2, signer s2"), (&["b3"], Some("b4"), "b3")];
+    for (missing, wiped, awaited) in cuts {
         devnet.kill_together(&all)?;
         if let Some(name) = wiped {
             devnet.wipe(name).await?;
         }
         let back = all.iter().filter(|name| !missing.contains(&name.as_str()));
         devnet.start_together(&Vec::from_iter(back.cloned()))?;
+        let replicas = devnet.names(Role::Bulletin).into_iter().filter(|name| name != missing[0]);
+        devnet.waive(&Vec::from_iter(replicas), awaited).await?;
         clients.are_served_by(0).await?;
         clients.are_served_by(1).await?;
     }
@@ -182,6 +186,7 @@ async fn a_new_committee_cannot_take_over_on_a_branch_that_the_old_one_lacks() -
         await_metric(&devnet, node, "follower_position", 1.0).await?;
     }
     twins.deceive(&devnet).await?;
+    replicas::let_catch_up(&devnet, &twins.cluster(&devnet)?, &NEW, &OLD).await?;
     let both = "It takes 3 of 4 signers. Absent: s1, s2, s3, s4. It takes 3 of 4 signers.";
     await_alarm(&devnet, 1, "unconfirmed", both).await?;
     clients.are_served_by(0).await?;

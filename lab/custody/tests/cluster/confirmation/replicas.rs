@@ -1,6 +1,7 @@
 //! What can befall all the replicas at once.
 
 use std::{
+    convert::Infallible,
     fs,
     path::Path,
     pin::pin,
@@ -8,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bulletin::{Block, Cluster};
 use harness::{
     Devnet, Role,
     devnet::{KEY_FILE, PASSPHRASE},
@@ -85,17 +87,7 @@ pub struct Twins {
 impl Twins {
     /// Tells the copies, in every signer's name, that they lack no block, until they vote. So the log forks.
     pub async fn deceive(&self, devnet: &Devnet) -> Result<()> {
-        let mut cluster = devnet.federation().cluster();
-        for replica in &mut cluster.replicas {
-            replica.client_address = self.clients[&replica.name].as_str().context("no address")?.into();
-        }
-        let mut liars = JoinSet::new();
-        for name in devnet.names(Role::Signer) {
-            let (folder, cluster) = (devnet.dir().join(name), cluster.clone());
-            let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
-            let liar = follower::member::new(devnet.federation().genesis.id, keys.identity.into());
-            liars.spawn(async move { liar.attend(&cluster).await });
-        }
+        let mut liars = answer_for(devnet, &devnet.names(Role::Signer), &self.cluster(devnet)?, None)?;
         for name in self.clients.keys() {
             let log = devnet.dir().join(twin(name)).join("log");
             let votes = async || Ok(fs::read_to_string(&log)?.contains("voting").then_some(()));
@@ -105,10 +97,54 @@ impl Twins {
         Ok(())
     }
 
+    pub fn cluster(&self, devnet: &Devnet) -> Result<Cluster> {
+        let mut cluster = devnet.federation().cluster();
+        for replica in &mut cluster.replicas {
+            replica.client_address = self.clients[&replica.name].as_str().context("no address")?.into();
+        }
+        Ok(cluster)
+    }
+
     /// From its next start, this node reaches the twins and not the originals.
     pub fn attract(&self, devnet: &Devnet, node: &str) -> Result<()> {
         devnet.configure(node, |config| set_replicas(config, &self.clients))
     }
+}
+
+/// A starting signer does nothing until a quorum has answered it. So this answers for the absent, with the log's newest block, just
+/// until these signers are ready.
+pub async fn let_catch_up(
+    devnet: &Devnet,
+    cluster: &Cluster,
+    signers: &[&str],
+    absent: &[&str],
+) -> Result<()> {
+    let height = cluster.certified_height().await.context("no replica has a block")?;
+    let block = bulletin::block_at(cluster.clone(), height).await?;
+    let mut liars = answer_for(devnet, &super::names(absent), cluster, Some(&block))?;
+    for signer in signers {
+        devnet.await_ready(signer).await?;
+    }
+    liars.shutdown().await;
+    Ok(())
+}
+
+/// Answers polls in these signers' names, as if they were starting, with this block of the first volume or with none.
+fn answer_for(
+    devnet: &Devnet,
+    signers: &[String],
+    cluster: &Cluster,
+    block: Option<&Block>,
+) -> Result<JoinSet<Infallible>> {
+    let mut liars = JoinSet::new();
+    for name in signers {
+        let (folder, cluster) = (devnet.dir().join(name), cluster.clone());
+        let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
+        let liar = follower::member::new(devnet.federation().genesis.id, keys.identity.into());
+        block.iter().for_each(|block| liar.has_stored(block.height, block.hash));
+        liars.spawn(async move { liar.attend(&cluster).await });
+    }
+    Ok(liars)
 }
 
 /// From its next start, this node reaches the originals again.
