@@ -2,9 +2,11 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     ops::RangeInclusive,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -108,10 +110,12 @@ fn check_range(first: u64, last: u64) -> Result<(u64, u64), Error> {
 }
 
 /// An export that lies somewhere in a file.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Part {
     /// The file.
     pub path: PathBuf,
+    /// The very file in which it was found, since one with other offsets may take that path.
+    pub file: Option<Arc<File>>,
     /// Where the export begins.
     pub offset: u64,
     /// Its length, or more if it ends the file.
@@ -121,14 +125,33 @@ pub struct Part {
 impl Part {
     /// All of a file.
     pub fn whole(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), offset: 0, bytes: u64::MAX }
+        Self { path: path.into(), file: None, offset: 0, bytes: u64::MAX }
     }
 
     /// Its bytes.
     pub fn open(&self) -> io::Result<impl BufRead + use<>> {
-        let mut file = File::open(&self.path)?;
-        file.seek(SeekFrom::Start(self.offset))?;
-        Ok(BufReader::new(file.take(self.bytes)))
+        let file = self.file.clone().map_or_else(|| File::open(&self.path).map(Arc::new), Ok)?;
+        Ok(BufReader::new(SharedFile { file, offset: self.offset }.take(self.bytes)))
+    }
+}
+
+impl PartialEq for Part {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.path, self.offset, self.bytes) == (&other.path, other.offset, other.bytes)
+    }
+}
+
+impl Eq for Part {}
+
+/// One of many readers of an open file.
+struct SharedFile {
+    file: Arc<File>,
+    offset: u64,
+}
+
+impl Read for SharedFile {
+    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(bytes, self.offset).inspect(|count| self.offset += *count as u64)
     }
 }
 

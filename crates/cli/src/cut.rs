@@ -14,6 +14,9 @@ use service::config::{load, resolve};
 use crate::options::{NewReplicas, PassphraseFile};
 use crate::print::{Format, aligned, is_answered};
 
+const WAS_IT_RESTORED: &str = "Since your signer was last ready, has its data folder or its machine been restored from a backup \
+    or a disk image? If you are sure that it has not, type `no`: ";
+
 #[derive(clap::Args)]
 #[command(after_help = "\
 The steps, of which the runbook has more:
@@ -45,7 +48,10 @@ enum Command {
         /// After a split or a lost disk: stop where this member has, whatever your signer had confirmed. It then counts as faulty.
         #[arg(long, value_name = "STOP")]
         join: Option<PathBuf>,
-        /// Do not ask.
+        /// Your word that the signer's data folder has not come from a backup or a disk image since the signer was last ready.
+        #[arg(long, conflicts_with = "join")]
+        not_restored: bool,
+        /// Do not ask whether to stop.
         #[arg(long)]
         yes: bool,
     },
@@ -66,7 +72,7 @@ enum Command {
         #[arg(long, value_name = "FILE", default_value = "draft.cut")]
         out: PathBuf,
     },
-    /// Check a draft or a finished cut, and show it. With a signer's --config, it first adds the blocks that the file lacks.
+    /// Check a draft or a finished cut, and show it.
     Check {
         cut: PathBuf,
         #[command(flatten)]
@@ -115,7 +121,7 @@ struct Start {
     /// The federation's genesis file.
     #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
     genesis: PathBuf,
-    /// Use the genesis file and the snapshots of the node with this configuration.
+    /// Use the genesis file and the snapshots of the node with this configuration. A signer also adds the blocks that the file lacks.
     #[arg(long, value_name = "FILE", conflicts_with = "genesis")]
     config: Option<PathBuf>,
 }
@@ -126,9 +132,10 @@ impl Start {
         file.map(|file| own_signer(file, passphrase)).transpose()
     }
 
-    fn federation(self, passphrase: &PassphraseFile) -> Result<Federation> {
+    /// A signer first has its [say](OwnSigner::fill) on this cut.
+    fn federation(self, cut: &Path, passphrase: &PassphraseFile) -> Result<Federation> {
         match (self.signer(passphrase)?, self.config) {
-            (Some(signer), _) => Ok(signer.federation),
+            (Some(signer), _) => signer.fill(cut).map(|_| signer.federation),
             (None, Some(file)) => operator::config::federation_with_snapshots_of(&file),
             (None, None) => Ok(Federation::load(&self.genesis)?),
         }
@@ -148,10 +155,18 @@ fn own_signer(file: &Path, passphrase: &PassphraseFile) -> Result<OwnSigner> {
 pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
     service::harden();
     match command {
-        Command::Stop { config, out, join, yes } => {
+        Command::Stop { config, out, join, not_restored, yes } => {
             ensure!(
                 yes || stdin().is_terminal(),
                 "a stop cannot be undone, and nobody is here to confirm: give --yes"
+            );
+            ensure!(
+                join.is_some()
+                    || not_restored
+                    || stdin().is_terminal() && is_answered(WAS_IT_RESTORED, "no")?,
+                "nothing was stopped: a stop from a restored folder can undo confirmed withdrawals. If this one has not come from \
+                 a backup or a disk image since its signer was last ready, give --not-restored. Otherwise leave it out of the cut, \
+                 or see --join"
             );
             let question =
                 "Your signer will take no further block until the log is cut. Type `stop` to go on: ";
@@ -171,7 +186,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
         }
         Command::Check { cut, start } => format.print(&match start.signer(&passphrase)? {
             Some(signer) => signer.check(&cut)?,
-            None => cut::check(&start.federation(&passphrase)?, &cut)?,
+            None => cut::check(&start.federation(&cut, &passphrase)?, &cut)?,
         }),
         Command::Approve { draft, id, instead_of, genesis, key, out } => {
             let (federation, cut) = (operator::genesis::read(&genesis)?.id, follower::cut::read(&draft)?.cut);
@@ -183,10 +198,10 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
             format.print_as(&json!({ "id": id, "file": out }), text)
         }
         Command::Finish { draft, approvals, start, out } => {
-            format.print(&cut::finish(&start.federation(&passphrase)?, &draft, &approvals, &out)?)
+            format.print(&cut::finish(&start.federation(&draft, &passphrase)?, &draft, &approvals, &out)?)
         }
         Command::Install { cut, start } => {
-            let file = cut::install(&start.federation(&passphrase)?, &cut)?;
+            let file = cut::install(&start.federation(&cut, &passphrase)?, &cut)?;
             let text = format!(
                 "Installed as {}. Keep it for good, and back it up with the genesis file.",
                 file.display()

@@ -117,9 +117,8 @@ class Disasters:
             await self.must("card", "replica", "--name", card["name"], *places, *key, "--out", desk / f"{card['name']}.replica")
         heights = {}
         for name in signers:
-            heights[name] = (await self.must("cut", "stop", "--yes", *self.node(name), "--out", desk / f"{name}.stop"))[
-                "position"
-            ]
+            words = "cut", "stop", "--yes", "--not-restored", *self.node(name), "--out", desk / f"{name}.stop"
+            heights[name] = (await self.must(*words))["position"]
         own, stops = self.node(max(signers, key=lambda name: heights[name])), sorted(desk.glob("*.stop"))
         change = "--remove-replica", *lost, "--add-replica", *desk.glob("*.replica")
         await self.must_refuse("too few stops", "new", *stops[: self.threshold - 1], *change, *own, "--out", desk / "few.cut")

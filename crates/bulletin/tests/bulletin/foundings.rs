@@ -4,7 +4,7 @@ use bulletin::{Block, Cluster, block_at};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    load::{until_all_vote, until_it_awaits},
+    load::{until_all_vote, until_it_awaits, waive},
     members::{EVERYONE, Members},
     restarts::{LONG, append, assert_goes_on_from, votes_cast, wipe},
     testnet::Testnet,
@@ -24,6 +24,16 @@ async fn after_the_loss() -> (Testnet, Members, Vec<Block>) {
     net.kill_all();
     (0..4).for_each(|index| wipe(&net, index));
     (net, members, log)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_stopped_for_a_cut_denies_no_block_after_a_restart() {
+    let (mut net, mut members, log) = after_the_loss().await;
+    members.freeze(3, &net.cluster);
+    members.start_all(&net.cluster).await;
+    net.start_all();
+    waive(&net, &[0, 1, 2, 3], "signer s3").await;
+    assert_goes_on_from(&log, &net.cluster, &members).await;
 }
 
 /// Signers keep two volumes, so from the third on they have nothing of the first to show.

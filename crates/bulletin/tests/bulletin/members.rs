@@ -162,6 +162,11 @@ impl Members {
         until("every member to have the entry", || self.running.values().all(has_it)).await;
     }
 
+    /// Stops this run for a cut.
+    pub fn freeze(&self, run: usize, seen: &Cluster) {
+        follower::cut::freeze(&self.federation(seen), &self.folder.path().join(run.to_string())).unwrap();
+    }
+
     /// Gives a later run a backup of one that has been stopped.
     pub fn copy(&self, from: usize, to: usize) {
         let [from, to] = [from, to].map(|run| self.folder.path().join(run.to_string()));

@@ -7,6 +7,7 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use bulletin::{
@@ -36,12 +37,14 @@ impl CutFile {
     /// Reads all but the blocks.
     pub fn open(path: &Path) -> Result<Self, Error> {
         let open = || {
-            let mut input = BufReader::new(File::open(path)?);
+            let file = Arc::new(File::open(path)?);
+            let mut input = BufReader::new(&*file);
             let ((signed, count), mut volumes) = (read_head(&mut input)?, Vec::new());
             for _ in 0..count {
                 let (bytes, offset) = (u64::from_be_bytes(take(&mut input)?), input.stream_position()?);
                 let header = Header::read(&mut input).map_err(io::Error::other)?;
-                volumes.push((header, Part { path: path.into(), offset, bytes }));
+                volumes
+                    .push((header, Part { path: path.into(), file: Some(Arc::clone(&file)), offset, bytes }));
                 input.seek(SeekFrom::Start(offset.saturating_add(bytes)))?;
             }
             if input.stream_position()? != input.get_ref().metadata()?.len() {

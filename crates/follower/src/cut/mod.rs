@@ -10,6 +10,7 @@
 //! All that is here blocks, and needs no replica.
 
 pub mod adopt;
+pub(crate) mod evidence;
 pub mod file;
 mod make;
 mod replay;
@@ -25,6 +26,7 @@ use federation::{
 use self::file::CutFile;
 pub(crate) use self::make::export;
 pub use self::{
+    evidence::{check_memory, known_confirmed},
     file::read_exported,
     make::{fill, install, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},
     stop::{freeze, stop_in},

@@ -30,26 +30,27 @@ impl Mark {
 /// Durably stops the signer with this data folder from acting on any block beyond the one returned, for the rest of its term.
 pub fn freeze(federation: &Federation, data_dir: &Path) -> Result<(Term, Anchor), Error> {
     federation.check_folder(data_dir)?;
-    let look = || {
-        let federation = with_adopted_cuts(federation, data_dir)?;
-        let anchor = anchor::newest(&federation, data_dir, Records::at(data_dir).anchor()?)?;
-        let missing =
-            || Error::file(data_dir, "it holds no signer's records, so there is no anchor to freeze");
-        Ok::<_, Error>((federation.term(), anchor.ok_or_else(missing)?))
-    };
     loop {
-        let (term, _) = look()?;
+        let (term, _) = look(federation, data_dir)?;
         let Mark(path) = Mark::new(data_dir, term);
         create_file(&path).map_err(|error| Error::file(&path, error))?;
         // The signer may be taking a cut at this moment.
-        let (_, anchor) = look()?;
-        if look()?.0 == term {
+        let (_, anchor) = look(federation, data_dir)?;
+        if look(federation, data_dir)?.0 == term {
             return Ok((term, anchor));
         }
     }
 }
 
-/// The same for a member that will name another anchor than its own. Its signer may have no records, but must have been started.
+/// The term and the anchor of the signer with this data folder.
+pub(super) fn look(federation: &Federation, data_dir: &Path) -> Result<(Term, Anchor), Error> {
+    let federation = with_adopted_cuts(federation, data_dir)?;
+    let anchor = anchor::newest(&federation, data_dir, Records::at(data_dir).anchor()?)?;
+    let missing = || Error::file(data_dir, "it holds no signer's records, so there is no anchor to freeze");
+    Ok((federation.term(), anchor.ok_or_else(missing)?))
+}
+
+/// Like [`freeze`], for a member that will name another anchor than its own. Its signer may have no records, but must have been started.
 pub fn stop_in(federation: &Federation, data_dir: &Path, term: Term) -> Result<(), Error> {
     federation.check_folder(data_dir)?;
     let (own, Mark(path)) = (with_adopted_cuts(federation, data_dir)?.term(), Mark::new(data_dir, term));

@@ -92,6 +92,60 @@ async fn nothing_of_a_dropped_branch_is_kept_or_applied_although_it_has_opened_a
     site.assert_true(&later.state).await;
 }
 
+/// A replica that has missed the cut can give a signer such records, as it fills a gap.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_without_snapshots_replays_none_of_its_records_that_a_cut_has_dropped() {
+    let site = Site::new();
+    let replica = site.start_replica();
+    site.record("signer", site.make_key(&site.founder).await.position()).await;
+    let (file, last_kept) = site.write_cut("signer");
+    site.record("ahead", last_kept.position + 2).await;
+    stop(&replica, &site.federation.genesis.charter.replicas[0]).await;
+    cut::install(&site.afresh(), &file).unwrap();
+    site.record("signer", last_kept.position).await;
+
+    for folder in ["signer/snapshots", "signer/records/0"] {
+        fs::remove_dir_all(site.path(folder)).unwrap();
+    }
+    fs::rename(site.path("ahead/records/0"), site.path("signer/records/0")).unwrap();
+    let mut signer = site.follow(site.signer("signer")).await;
+    let next = until(&mut signer, |it| it.state.position() > last_kept.position).await.unwrap();
+    assert_eq!(next.state.term(), Term(1));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_whose_records_end_before_its_snapshot_gives_no_stop() {
+    let site = Site::new();
+    site.start_replica();
+    let check = || cut::check_memory(&site.federation, &site.path("signer"));
+    site.record("old", site.make_key(&site.founder).await.position()).await;
+    let (old, mut signer) = (site.anchor_now("old").position, site.follow(site.signer("signer")).await);
+    site.fill().await;
+    let is_ahead = || site.snapshots("signer").iter().any(|it| it.position > old) && check().is_ok();
+    follow_until(&mut signer, is_ahead).await;
+    drop(signer);
+    site.await_silence("signer");
+
+    fs::remove_dir_all(site.path("signer/records")).unwrap();
+    fs::rename(site.path("old/records"), site.path("signer/records")).unwrap();
+    let refusal = check().unwrap_err().to_string();
+    assert!(refusal.contains(&format!("but its records end at block {old}")), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_reads_on_in_the_cut_file_that_it_has_opened_when_another_takes_its_place() {
+    let site = Site::new();
+    let replica = site.corrupt_replica("b1");
+    site.record("signer", site.make_key(&site.founder).await.position()).await;
+    let (file, last_kept) = site.write_cut("signer");
+    drop(replica);
+    let place = cut::install(&site.afresh(), &file).unwrap();
+    let federation = site.afresh();
+    service::write_atomically(place, "other offsets").unwrap();
+    let mut reader = follower::Reader::new(&federation);
+    while patiently(reader.next()).await.unwrap().hash != last_kept.hash {}
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_takes_no_cut_from_a_committee_that_its_own_log_has_relieved() {
     let (site, heir) = (Site::new(), Member::new("heir"));

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use federation::cut::{Approval, Cut, Stop};
-use federation::{Digest, RULES, Term};
+use federation::{Digest, Position, RULES, Term};
 use follower::Federation;
 use keys::SignerKeys;
 use serde::{Deserialize, Serialize};
@@ -44,8 +44,9 @@ struct ApprovalFile {
 }
 
 impl OwnSigner {
-    /// Freezes the anchor, and writes the member's word for that.
+    /// Freezes the anchor, and writes the member's word for that. Its operator must have said that the folder was not restored.
     pub fn stop(&self, out: &Path) -> Result<Stop> {
+        follower::cut::check_memory(&self.federation, &self.data_dir)?;
         let (term, anchor) = follower::cut::freeze(&self.federation, &self.data_dir)?;
         self.write_stop(
             Stop::sign(self.id(), term, anchor.position, Digest(anchor.hash), &self.keys.identity),
@@ -56,14 +57,33 @@ impl OwnSigner {
     /// Stops at another member's anchor, and so disowns whatever else this signer has confirmed. That makes it faulty.
     pub fn stop_with(&self, other: &Path, out: &Path) -> Result<Stop> {
         let Stop { term, position, hash, .. } = read_stop(other, self.id())?;
+        self.check_keeps(term, position)?;
         follower::cut::stop_in(&self.federation, &self.data_dir, term)?;
         self.write_stop(Stop::sign(self.id(), term, position, hash, &self.keys.identity), out)
     }
 
     /// Adds to a cut's file the blocks that it lacks and this signer holds, and then [checks](check) it.
     pub fn check(&self, path: &Path) -> Result<Summary> {
-        let filled = follower::cut::fill(&self.federation, &self.data_dir, path)?;
+        let filled = self.fill(path)?;
         Ok(Summary { filled, ..check(&self.federation, path)? })
+    }
+
+    /// Refuses a cut that drops what this signer knows to be confirmed. Else it adds to the file the blocks that it lacks and this
+    /// signer holds, and says whether there were any. Every step that has a signer at hand does this.
+    pub fn fill(&self, path: &Path) -> Result<bool> {
+        let Cut { term, position, .. } = follower::cut::read(path)?.cut;
+        self.check_keeps(term, position)?;
+        Ok(follower::cut::fill(&self.federation, &self.data_dir, path)?)
+    }
+
+    fn check_keeps(&self, term: Term, last_kept: Position) -> Result<()> {
+        let confirmed = follower::cut::known_confirmed(&self.federation, &self.data_dir, term)?;
+        ensure!(
+            confirmed <= last_kept,
+            "a cut after block {last_kept} would undo confirmed blocks: your signer can prove that block {confirmed} was \
+             confirmed. Tell the others, and have the draft made at a stop that is at least that high"
+        );
+        Ok(())
     }
 
     fn id(&self) -> &Digest {

@@ -38,8 +38,8 @@ impl Founders {
         let mut positions = Vec::new();
         for &index in operators {
             let Operator { hot, name, .. } = &self.operators[index];
-            hot.run(&format!("{} --yes", step("cut-stop").trim())).await;
-            let again = hot.json(&format!("cut stop --yes --out {name}.stop")).await;
+            hot.run(&format!("{} --yes --not-restored", step("cut-stop").trim())).await;
+            let again = hot.json(&format!("cut stop --yes --not-restored --out {name}.stop")).await;
             positions.push((again["position"].as_u64().unwrap(), index));
             self.hand_out(&format!("{name}.stop"), index);
         }
@@ -203,6 +203,63 @@ async fn a_split_is_named_and_ends_once_a_member_joins_the_other_branch() {
     }
     founders.finish_and_install(gatherer).await;
     founders.assert_all_is_well_after(1).await;
+}
+
+/// Dave is down when a withdrawal is paid, and Alice's and Bob's folders then go back to before it. Only Carol still has it.
+#[tokio::test]
+async fn restored_folders_give_no_stop_unasked_and_a_signer_that_knows_better_refuses_their_cut() {
+    let mut founders = Founders::found().await;
+    founders.operators[DAVE].hot.kill("signer").await;
+    for Operator { hot, .. } in &mut founders.operators[..CAROL] {
+        hot.kill("signer").await;
+        hot.run("cp -a signer-data backup").await;
+        hot.start("signer");
+    }
+    founders.assert_pays().await;
+    founders.lose_two_replicas().await;
+    let stop = format!("{} --yes", step("cut-stop").trim());
+    for Operator { hot, .. } in &mut founders.operators[..CAROL] {
+        hot.kill("signer").await;
+        hot.run("rm -r signer-data; cp -a backup signer-data").await;
+        hot.assert_fails(&stop, "give --not-restored").await;
+        assert!(!hot.file("signer-data/stopped-in-term-0").exists());
+    }
+
+    // Their operators give their word all the same.
+    let gatherer = founders.stop(&[ALICE, BOB, DAVE]).await;
+    founders.operators[gatherer].hot.step("cut-new").await;
+    for voter in [ALICE, BOB, DAVE] {
+        founders.approve_cut(gatherer, voter).await;
+    }
+    founders.operators[gatherer].hot.step("cut-finish").await;
+    founders.hand_out("final.cut", gatherer);
+    let carol = founders.operators[CAROL].hot.set("OTHER", "alice");
+    for command in [step("cut-check"), step("cut-install"), &format!("{} --yes", step("cut-join").trim())] {
+        carol.assert_fails(command, "would undo confirmed blocks").await;
+    }
+    assert!(!carol.file("cut-1").exists());
+}
+
+#[tokio::test]
+async fn an_emptied_signer_gives_no_stop_until_it_has_caught_up() {
+    let mut founders = Founders::found_without_money().await;
+    for operator in [BOB, CAROL, DAVE] {
+        founders.operators[operator].hot.kill("signer").await;
+    }
+    let bob = &mut founders.operators[BOB].hot;
+    bob.run("rm -r signer-data").await;
+    bob.start("signer");
+    let stop = format!("{} --yes --not-restored", step("cut-stop").trim());
+    let is_refused_for_that = async || {
+        let output = bob.attempt(&stop).await;
+        assert!(!output.status.success(), "it has stopped before it caught up");
+        String::from_utf8_lossy(&output.stderr).contains("it began empty").then_some(())
+    };
+    eventually("its first records", is_refused_for_that).await;
+
+    founders.operators[CAROL].hot.start("signer");
+    let bob = &founders.operators[BOB].hot;
+    eventually("its stop", async || bob.attempt(&stop).await.status.success().then_some(())).await;
 }
 
 /// Writes the stop that this operator's signer would give, had the replicas shown it another block 5.

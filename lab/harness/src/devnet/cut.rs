@@ -13,7 +13,7 @@ use super::{
 };
 
 impl Devnet {
-    /// Stops every signer that has records, and goes on with these replicas. Running nodes take the cut by themselves.
+    /// Stops every signer whose records are not in doubt, and goes on with these replicas. Running nodes take the cut by themselves.
     /// It blocks, and needs no running node.
     pub fn cut(&self, replicas: &[String]) -> Result<Cut> {
         let work = tempfile::Builder::new().prefix("cutting-").tempdir_in(&self.dir)?;
@@ -30,10 +30,15 @@ impl Devnet {
 
         let mut signers = self.names(Role::Signer);
         signers.retain(|name| self.data_dir(name).join("records").exists());
-        let stop = |name: &String| {
-            self.cut_step(&["stop", "--yes", &config(name), "--out", &file(name, "stop")], [])
+        let stop = |name: String| {
+            let words = ["stop", "--yes", "--not-restored", &config(&name), "--out", &file(&name, "stop")];
+            match self.cut_step(&words, []) {
+                Err(refusal) if refusal.to_string().contains("--join") => None,
+                stop => Some(stop.map(|stop| (name, stop))),
+            }
         };
-        let stops: Vec<Value> = signers.par_iter().map(stop).collect::<Result<_>>()?;
+        let stopped: Vec<_> = signers.into_par_iter().filter_map(stop).collect::<Result<_>>()?;
+        let (signers, stops): (Vec<String>, Vec<Value>) = stopped.into_iter().unzip();
         let highest =
             signers.iter().zip(&stops).max_by_key(|(_, it)| (it["term"].as_u64(), it["position"].as_u64()));
         let gatherer = config(highest.context("no signer has any records")?.0);

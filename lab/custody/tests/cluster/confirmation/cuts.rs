@@ -439,6 +439,17 @@ async fn a_cut_gets_the_blocks_that_only_its_other_members_hold() -> Result<()> 
     finish(&devnet, clients, 1).await
 }
 
+/// Nobody has passed a fuller copy on, and all nodes already run on the file that is replaced.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_adds_its_blocks_to_a_cut_when_it_installs_it() -> Result<()> {
+    let (devnet, clients, file) = cut_by_a_signer_with_a_gap().await?;
+    run(&devnet, &format!("cut install {file} --config s4/config.toml"));
+    devnet.start_together(&names(&[&SPARE[..], &["s4"]].concat()))?;
+    clients.are_served_by(0).await?;
+    run(&devnet, &format!("cut install {file} --config s1/config.toml"));
+    finish(&devnet, clients, 1).await
+}
+
 /// The audit then has no source for the first blocks, until a member adds them after all.
 #[tokio::test(flavor = "multi_thread")]
 async fn service_resumes_from_a_snapshot_after_a_cut_that_nobody_has_filled() -> Result<()> {
