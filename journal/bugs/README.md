@@ -191,6 +191,9 @@ The costs here are summaries, and most have not been measured.
 | 365 | [One bad bit ended a replica's archiving](365-rot-ends-a-replicas-archive.md) | fixed | It waits 20 s for its own copy first, and then uses its ration at the others. |
 | 366 | [A rebuilt replica filled its disk from its own archive](366-a-new-disk-copies-its-whole-archive.md) | fixed | Such a replica does not serve older segments, as if it had pruned them. |
 | 367 | [An emptied replica did not copy its own archive, and stayed unready](367-an-emptied-replica-ignores-its-archive.md) | fixed | Two old segments can be copied at once, if the stuck one finds a source again. |
+| 400 | [A snapshot that claims to reshare the key is trusted](400-a-false-resharing-is-trusted.md) | fixed | A snapshot repeats its key's dealings: 0.8 MB at 67-of-100. Opening one checks them. |
+| 401 | [One transcript can be cut into dealings that give any key](401-regrouped-dealings-give-any-key.md) | fixed | Nothing beyond bug 400's. |
+| 402 | [A false snapshot crashes `log bookmark`](402-a-false-snapshot-crashes-the-command.md) | fixed | Nothing beyond bug 400's. |
 
 ## What the fixes cost together
 

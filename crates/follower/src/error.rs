@@ -52,8 +52,8 @@ pub enum Error {
     )]
     Outvoted(Position),
     #[error(
-        "{0} offers no snapshot that the holders of this key have signed. Check that the key is the active one, and try \
-         another replica. A key that is only minutes old may have signed none yet"
+        "{0} offers no snapshot that the holders of this key have signed. Check that the key is the active one \
+         and that this release has the rules in force, and try another replica. A key that is only minutes old may have signed none yet"
     )]
     NoBookmark(String),
     #[error(

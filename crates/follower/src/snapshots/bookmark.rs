@@ -2,13 +2,15 @@
 //! commands start from one in place of position 0, so they need no history, and find the replicas of today.
 //!
 //! The operator names the key that is active. A source's snapshot proves nothing, since it may be a liar's. It becomes a
-//! bookmark once the log after it shows that key's holders' [`Endorsement`].
+//! bookmark once the log after it shows that key's holders' [`Endorsement`]. Until then only its [`Credentials`] are decoded.
 
 use std::{cmp::Reverse, path::Path, slice, sync::Arc};
 
 use bulletin::Reader;
 use federation::{
-    Checkpoint, Key, Position, RULES, State, endorsement::Endorsement, state::BadSnapshot,
+    Checkpoint, Key, Position, RULES, State,
+    endorsement::{Credentials, Endorsement},
+    state::BadSnapshot,
     succession::Succession,
 };
 
@@ -42,10 +44,11 @@ impl Federation {
         self.borrowed.push((data_dir.join(store::FOLDER), None));
     }
 
-    /// The state in this bookmark, unless it is unreadable. It fails if another release must read it, and it blocks.
+    /// The state in this bookmark, unless it is unreadable. It fails if it is forged or another release must read it, and it blocks.
     pub fn read_bookmark(&self, bookmark: Checkpoint, opening: &State) -> Result<Option<Arc<State>>, Error> {
         match Store::at(self.beside_genesis(FOLDER)).load(bookmark, None, opening, &|_| None) {
             Ok(Err(BadSnapshot::Rules(other))) => Err(other.into()),
+            Ok(Err(forged @ BadSnapshot::Forged)) => Err(Error::Snapshot(bookmark, forged)),
             Ok(Ok(snapshot)) => Ok(Some(snapshot.state)),
             _ => Ok(None),
         }
@@ -72,7 +75,7 @@ impl Federation {
     }
 
     /// The newest bookmark whose position is `wanted`. One that cannot be used costs only time, and is left where it is.
-    /// One of a later release is an error, so that a node hands over to that.
+    /// One of a later release is an error, so that a node hands over to that. So is a forged one, which may have misled others here.
     pub(crate) fn open_bookmark(
         &self,
         wanted: impl Fn(Position) -> bool,
@@ -85,6 +88,7 @@ impl Federation {
                 Ok(snapshot) if self.has_dropped(&snapshot.state) => {}
                 Ok(snapshot) => return Ok(Some(snapshot)),
                 Err(BadSnapshot::Rules(later)) if later.0.0 > RULES.0 => return Err(later.into()),
+                Err(forged @ BadSnapshot::Forged) => return Err(Error::Snapshot(checkpoint, forged)),
                 Err(_) => {
                     tracing::warn!(%checkpoint, "a bookmark is unreadable, lacks a page, or is of another federation or an earlier release")
                 }
@@ -109,12 +113,12 @@ impl Federation {
             }
             let Some(bytes) = source.snapshot(checkpoint).await else { continue };
             let claimed =
-                format::split(checkpoint, &bytes).map(|(state, _)| opening.restore_without_accounts(state));
-            let Some(Ok(claimed)) = claimed else { continue };
+                format::split(checkpoint, &bytes).and_then(|it| Credentials::from_bytes(it.credentials));
+            let Some(claimed) = claimed else { continue };
             let Ok(Some(head)) = self.head_if_endorsed(checkpoint, &claimed, group_key).await else {
                 continue;
             };
-            // Only now, since a liar's snapshot could name any number of pages.
+            // Only now, since a liar's snapshot could name any number of pages, and break any invariant of a state.
             let Some(snapshot) = gatherer.complete(checkpoint, bytes, &opening).await else { continue };
             if self.volume_ends_by(head, &snapshot).await? {
                 return Err(Error::OldBookmark { url: url.into(), volume: snapshot.state.volume().number });
@@ -149,23 +153,26 @@ impl Federation {
     async fn head_if_endorsed(
         &self,
         checkpoint: Checkpoint,
-        claimed: &State,
+        claimed: &Credentials,
         group_key: Key,
     ) -> Result<Option<Position>, Error> {
-        let Some(mut endorsement) = Endorsement::new(checkpoint, claimed, group_key) else {
+        let Some(mut endorsement) = Endorsement::new(self.genesis.id, checkpoint, claimed, group_key) else {
             return Ok(None);
         };
         // The claimed replicas are no more trusted than the source: only the holders' signatures count.
         let (cluster, from) =
-            (self.cluster_of(claimed.volume()), checkpoint.position.since(claimed.volume().base));
+            (self.cluster_of(&claimed.volume), checkpoint.position.since(claimed.volume.base));
         cluster.validate()?;
         let head = cluster.certified_height().await.ok_or(Error::Unreachable)?;
-        let hash = patiently(bulletin::block_at(cluster.clone(), from.min(head))).await??.hash;
-        let mut reader = Reader::new(cluster, Some((from, hash)));
-        for _ in from..head {
+        // No log comes near the highest number, and a reader counts on that.
+        if head <= from || head > u64::MAX / 2 {
+            return Ok(None);
+        }
+        let mut reader = Reader::from_height(cluster, from + 1);
+        for _ in from..head.min(from + Endorsement::BLOCKS) {
             endorsement.count(&patiently(reader.next()).await??.entries);
             if endorsement.is_complete() {
-                return Ok(Some(claimed.volume().base + head));
+                return Ok(Some(claimed.volume.base + head));
             }
         }
         Ok(None)

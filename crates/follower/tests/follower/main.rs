@@ -12,6 +12,7 @@ mod confirmed;
 mod copies;
 mod cut;
 mod dissent;
+mod false_snapshots;
 mod forger;
 mod forks;
 mod late_answers;

@@ -14,9 +14,11 @@ use crate::{
 
 /// Saves a state as the release with these rules would. Its first byte is their version.
 pub fn save(folder: &Path, state: &State, rules: Rules) {
-    let (checkpoint, mut bytes) = Snapshot { state: state.clone().into(), hash: [0; 32] }.encode();
+    // From rules 4 on, the length of the credentials comes before the block's hash.
+    let mut bytes = [state.snapshot(), vec![0; if rules.0 < 4 { 32 } else { 36 }]].concat();
     bytes[0] = rules.0.try_into().unwrap();
-    let checkpoint = Checkpoint { digest: federation::Digest(Sha256::digest(&bytes).into()), ..checkpoint };
+    let digest = federation::Digest(Sha256::digest(&bytes).into());
+    let checkpoint = Checkpoint { position: state.position(), bytes: bytes.len() as u64, digest };
     fs::create_dir_all(folder).unwrap();
     fs::write(folder.join(checkpoint.to_string()), bytes).unwrap();
 }

@@ -187,6 +187,14 @@ impl Dealing {
         self.decrypt(member, shared_point).is_some_and(|share| self.commitments().commits_to(member, &share))
     }
 
+    /// Whether it has a dealer of this ceremony, t commitments and n shares. Its serde form can have any.
+    pub(super) fn has_the_shape_for(&self, context: &Context) -> bool {
+        context.is_valid()
+            && context.dealers().any(|it| it == self.dealer())
+            && self.body.commitments.len() == usize::from(context.threshold)
+            && self.body.encrypted_shares.len() == context.encryption_keys.len()
+    }
+
     fn parse(mut bytes: &[u8], context: &Context, dealer: MemberIndex) -> Result<Self, Flaw> {
         let (t, n) = (usize::from(context.threshold), context.encryption_keys.len());
         if !context.is_valid() || !context.dealers().any(|it| it == dealer) {

@@ -52,10 +52,15 @@ pub enum DeriveError {
     /// No dealings that pass [`Dealing::check`] can bring this about.
     #[error("the dealings do not add up to the key that is reshared")]
     OtherKey,
+    /// No dealing that passes [`Dealing::check`] is.
+    #[error("the dealing of member {0} has no place in this ceremony, or not t commitments and n shares")]
+    Misshapen(MemberIndex),
 }
 
 impl GroupKey {
     /// Derives the key from the counted dealings, which must be at least t, in their dealers' order.
+    ///
+    /// A new key commits to its context and its dealings. A reshared one is copied from the context, and proves nothing.
     pub fn derive(context: &Context, dealings: &[&Dealing]) -> Result<Self, DeriveError> {
         if context.reshares.is_some() {
             let mut combining = Combining::new(context, dealings)?;
@@ -158,6 +163,10 @@ impl Transcript {
         }
         if let Some(stray) = dealings.iter().find(|dealing| dealing.body.context_hash != context_hash) {
             return Err(DeriveError::OtherCeremony(stray.dealer()));
+        }
+        // The hash has no lengths in it. It is unambiguous only because the context fixes that of every part.
+        if let Some(odd) = dealings.iter().find(|dealing| !dealing.has_the_shape_for(context)) {
+            return Err(DeriveError::Misshapen(odd.dealer()));
         }
 
         let head = Hasher::new("ledgerline/keygen/transcript/v1").with(context_hash);

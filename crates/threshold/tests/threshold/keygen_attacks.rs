@@ -223,3 +223,28 @@ proptest! {
         }
     }
 }
+
+/// A dealing's serde form: its context's hash, dealer, commitments, ephemeral key, shares and proofs.
+type Stored = ([u8; 32], u16, Vec<Vec<u8>>, Vec<u8>, Vec<Vec<u8>>, [Vec<u8>; 2]);
+
+/// The transcript joins dealings with no lengths, so other shapes would give one hash to several sums.
+#[test]
+fn no_key_is_derived_from_a_dealing_of_another_shape() {
+    let (ceremony, dealings) = under_way();
+    let derive_with = |change: fn(&mut Stored)| {
+        let mut stored = postcard::from_bytes(&postcard::to_stdvec(&dealings[2]).unwrap()).unwrap();
+        change(&mut stored);
+        let changed = postcard::from_bytes(&postcard::to_stdvec(&stored).unwrap()).unwrap();
+        GroupKey::derive(&ceremony.context, &[&dealings[0], &dealings[1], &changed]).map(drop)
+    };
+    let misshapen = |dealer| Err(DeriveError::Misshapen(MemberIndex(dealer)));
+    assert_eq!(derive_with(|_| ()), Ok(()));
+    assert_eq!(derive_with(|it| it.1 = 5), misshapen(5));
+    assert_eq!(derive_with(|it| it.2.clear()), misshapen(2));
+    assert_eq!(derive_with(|it| it.4.push(vec![0; 32])), misshapen(2));
+    let with_the_same_bytes = |(_, _, commitments, ephemeral, shares, _): &mut Stored| {
+        shares.splice(..0, ephemeral.chunks(32).map(Vec::from));
+        *ephemeral = commitments.pop().unwrap();
+    };
+    assert_eq!(derive_with(with_the_same_bytes), misshapen(2));
+}
