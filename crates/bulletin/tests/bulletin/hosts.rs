@@ -191,6 +191,21 @@ async fn a_replica_on_a_slow_disk_beside_quick_ones_is_not_live() {
 }
 
 /// Each replica keeps asking its mirrors for blocks, and here one of its peers has such a name too.
+/// It must skip the views that became final without it. To sync for each of them takes minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_log_goes_on_once_it_needs_a_replica_whose_disk_has_long_been_slow() {
+    let mut net = Testnet::new(4).on_faulty_hosts();
+    let load = start(&mut net).await;
+    net.slow_disk(0, 75);
+    for _ in 0..8 {
+        load.flows(100).await;
+    }
+    net.kill(3);
+    load.flows(10).await;
+    net.slow_disk(0, 0);
+    load.check(&net).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn names_whose_lookups_never_end_hold_up_no_entry() {
     let mut net = Testnet::new(4).on_faulty_hosts();
