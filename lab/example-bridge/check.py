@@ -41,7 +41,8 @@ class Victim:
         self.folder, self.urls = folder, [self.proxy(gateway) for gateway in gateways]
         # What happens to the bridge at its next requests, and how often each thing has happened.
         self.faults, self.seen, self.lock = collections.deque(), collections.Counter(), threading.Lock()
-        self.pages = set()
+        # The pages that it has read, and the accounts whose statements lack the past.
+        self.pages, self.newcomers = set(), set()
         self.start()
 
     def start(self):
@@ -86,6 +87,8 @@ class Victim:
         if "after=" in path and answer.json().get("items") and (path not in self.pages):
             self.pages.add(path)
             threading.Timer(0.002, self.kill, ["killed as a page arrives"]).start()
+        if "/statement" in path and path.split("/")[3] in self.newcomers and answer.status_code == 200:
+            return httpx.Response(200, json=answer.json() | {"history_after": 1})
         return answer
 
     def proxy(self, gateway):
@@ -121,6 +124,7 @@ class Story:
     def __init__(self, devnet):
         self.devnet, self.folder, self.orders = devnet, devnet.folder / "bridge", []
         keys = {user: ec.PrivateKey(os.urandom(32)) for user in ("alice", "bob", "carol")}
+        keys["founder"] = ec.PrivateKey(devnet.accounts[0].secret)  # It has an opening balance.
         self.accounts = {user: key.xonly().hex() for user, key in keys.items()}
         self.secrets = {user: key.secret.hex() for user, key in keys.items()}
         self.folder.mkdir()
@@ -178,6 +182,9 @@ class Story:
         devnet, faults, accounts = self.devnet, self.bridge.faults, self.accounts
         old = eventually("an address", self.shown_address)
         self.await_entry("deposit " + self.deposit("alice", 5_000_000, old))
+        # Bob could pay this by the time that the database is lost.
+        self.order("bob", 45_000, ends="failed")
+        self.await_orders()
         self.deposit("bob", 3_000_000, old)
         # Each of these meets a transfer and a withdrawal. The first orders also wait for seasoning.
         for fault in ("killed before sending", "killed before the answer", "answer lost", "killed as the answer arrives"):
@@ -247,6 +254,7 @@ class Story:
         """The bridge gets money of its own, and opens an address for each user, one of whom has never had any."""
         for user in ("bridge", "erin"):
             self.give_key(user)
+            self.bridge.newcomers.add(self.accounts[user])
         self.bridge.faults.extend(["killed before sending", "killed before the answer", "down until it expires unsent"])
         self.write_users()
         self.deposit("bridge", 1_000_000, common)
@@ -267,6 +275,11 @@ class Story:
         eventually("the fees in its own statement", lambda: len(self.bridge.rows(fees)) == len(addresses))
         self.order("erin", 90_000)
         self.await_orders()
+        # Only the first of these lets her pay the second.
+        self.bridge.faults.append("killed before sending")
+        self.order("founder", 1_000_000, self.accounts["erin"])
+        self.order("erin", 700_000)
+        self.await_orders()
 
     def check(self):
         """The ledger and the federation's balances are the judges, and not the bridge's own account of things."""
@@ -281,6 +294,9 @@ class Story:
             output = order["amount"].to_bytes(8, "little") + script.address_to_scriptpubkey(order["to"].lower()).serialize()
             assert sum(transaction.count(output.hex()) for transaction in taken.values()) == 1, order
 
+        differences = "SELECT name FROM notes WHERE name LIKE 'difference %' AND value = 0"
+        reconciled = {(f"difference {self.accounts[user]}",) for user in self.secrets}
+        eventually("the statements", lambda: reconciled <= set(self.bridge.rows(differences)))
         books = dict(self.bridge.rows("SELECT user, SUM(amount) FROM entries GROUP BY user"))
         assert books == {key: self.devnet.get(f"accounts/{key}")["balance"] for key in self.accounts.values()}
         seen = self.bridge.seen
