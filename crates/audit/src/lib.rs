@@ -197,10 +197,7 @@ fn audit(
 }
 
 fn save(auditor: &Auditor, testimony: &Testimony, path: &Path) -> Result<(), Error> {
-    let drafts = Drafts::beside(path)?;
-    let draft = drafts.file("progress");
-    fs::write(&draft, auditor.save(testimony)).map_err(|error| Error::file(path, error))?;
-    drafts.publish(&draft)
+    Drafts::beside(path)?.write(&auditor.save(testimony))
 }
 
 fn read_live(

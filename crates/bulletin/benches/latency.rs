@@ -4,6 +4,7 @@
 //! Load is open-loop: a delay runs from an entry's scheduled time until a reader has verified it, and
 //! every reader's delay for every entry is counted.
 
+#![allow(clippy::disallowed_methods, reason = "tests may touch the disk")]
 #![allow(clippy::unwrap_used, reason = "a benchmark may stop at any surprise")]
 
 #[allow(dead_code, reason = "the tests use the rest")]

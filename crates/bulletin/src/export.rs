@@ -63,13 +63,13 @@ pub async fn write(
     cluster.validate()?;
     let (first, last) = check_range(*heights.start(), *heights.end())?;
     let partial = path.with_added_extension("partial");
-    let mut file = BufWriter::new(tokio::fs::File::create(&partial).await?);
+    let mut file = BufWriter::new(tokio::fs::File::from_std(service::disk::create_draft(&partial)?));
     file.write_all(&Header { namespace: cluster.namespace, heights }.to_bytes()).await?;
 
     let mut reader = Reader::start(cluster.clone(), first - 1, None, Scrutiny::EveryCertificate);
     loop {
         let Ok(record) = tokio::time::timeout(patience, reader.next_record()).await else {
-            tokio::fs::remove_file(partial).await?;
+            service::disk::remove(partial)?;
             return Err(Error::Withheld(reader.progress().height() + 1));
         };
         let record = record?;
@@ -80,8 +80,10 @@ pub async fn write(
         }
     }
     file.flush().await?;
-    file.get_ref().sync_all().await?;
-    Ok(tokio::fs::rename(partial, path).await?)
+    let path = path.to_owned();
+    Ok(tokio::task::spawn_blocking(|| service::disk::publish(partial, path))
+        .await
+        .map_err(io::Error::other)??)
 }
 
 /// Writes the blocks up to the height `last` of an export that begins at 1, as an export of their own. It blocks.

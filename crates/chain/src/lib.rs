@@ -12,6 +12,8 @@
 //! # Ok(()) }
 //! ```
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests may touch the disk"))]
+
 mod answers;
 mod client;
 mod error;

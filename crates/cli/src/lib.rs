@@ -3,6 +3,8 @@
 //!
 //! The production binary has these commands alone. `lab/custody` adds the lab's to them.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests may touch the disk"))]
+
 mod account;
 mod audit;
 mod card;

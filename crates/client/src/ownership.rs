@@ -112,7 +112,7 @@ async fn prove(
 pub(crate) fn remember(trust: &Trust, owner: Key, number: AddressNumber) {
     let (file, owner) = (trust.owner_file(number), AccountName(owner));
     let write = || {
-        std::fs::create_dir_all(service::folder_of(&file))?;
+        service::disk::create_folder(service::folder_of(&file))?;
         files::write(
             &file,
             "The owner of this deposit address, as the members have vouched.",

@@ -8,7 +8,6 @@
 //! A forger can show a committee of its own, against which the true proof fails, and may once have had it remembered. So
 //! a committee, shown or remembered, can keep us from believing a proof, and never from hearing it.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -159,13 +158,8 @@ impl Trust {
         if incumbent.term.ceremony <= recall(&self.file, &self.genesis)?.term.ceremony {
             return Ok(());
         }
-        let folder = service::folder_of(&self.file);
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        write!(draft, "{HEADING}{}", toml::to_string(incumbent)?)?;
-        draft.as_file().set_permissions(files::Readers::Anyone.permissions())?;
-        draft.as_file().sync_all()?;
-        draft.persist(&self.file)?;
-        Ok(service::sync_folder(folder)?)
+        let text = format!("{HEADING}{}", toml::to_string(incumbent)?);
+        files::replace(&self.file, text.as_bytes(), files::Readers::Anyone)
     }
 }
 

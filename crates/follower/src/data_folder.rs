@@ -1,9 +1,6 @@
 //! A data folder belongs to one federation, so a node with the wrong genesis file cannot spoil it.
 
-use std::{
-    fs::{self, File},
-    path::Path,
-};
+use std::{fs, path::Path};
 
 use crate::{Error, Federation, cut};
 
@@ -20,7 +17,7 @@ impl Federation {
             self.check_replicas().await?;
             cut::adopt::note_all(self, data_dir)?;
         }
-        File::create(mark).map(drop).map_err(|error| Error::file(data_dir, error))
+        Ok(service::disk::open(mark).map(drop)?)
     }
 
     /// Fails if a data folder is another federation's.

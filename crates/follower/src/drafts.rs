@@ -27,8 +27,10 @@ impl Drafts {
 
     fn numbered(output: &Path, number: u64) -> Result<Self, Error> {
         let folder = service::folder_of(output).join(format!("drafts-{number:016x}"));
-        let _left_behind = fs::remove_dir_all(&folder);
-        fs::create_dir(&folder).map_err(|error| Error::file(output, error))?;
+        let _left_behind = service::disk::remove(&folder);
+        // A mistyped path, or an archive that is not mounted, must not come into being.
+        service::folder_of(output).metadata().map_err(|error| Error::file(output, error))?;
+        service::disk::create_folder(&folder).map_err(|error| Error::file(output, error))?;
         Ok(Self { folder, output: output.into(), lock: None })
     }
 
@@ -46,6 +48,13 @@ impl Drafts {
         self.folder.join(name)
     }
 
+    /// Makes these bytes the output.
+    pub fn write(&self, bytes: &[u8]) -> Result<(), Error> {
+        let draft = self.file("whole");
+        service::write_atomically(&draft, bytes)?;
+        self.publish(&draft)
+    }
+
     /// Makes this draft the output: whole, durable and public.
     pub fn publish(&self, draft: &Path) -> Result<(), Error> {
         Ok(service::disk::publish(draft, &self.output)?)
@@ -54,6 +63,6 @@ impl Drafts {
 
 impl Drop for Drafts {
     fn drop(&mut self) {
-        let _best_effort = fs::remove_dir_all(&self.folder);
+        let _best_effort = service::disk::remove(&self.folder);
     }
 }

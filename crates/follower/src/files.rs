@@ -1,12 +1,6 @@
 //! Work on files that snapshots, archives, cuts and releases have in common.
 
-use std::{
-    fs,
-    io::{self, Write},
-    os::unix::fs::MetadataExt,
-    path::Path,
-    str::FromStr,
-};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, str::FromStr};
 
 use tokio::task::spawn_blocking;
 
@@ -27,22 +21,7 @@ pub(crate) fn stamp(file: &Path) -> Option<Stamp> {
 
 /// Syncs a file, its name, and its folder's.
 pub(crate) fn make_durable(path: &Path) -> io::Result<()> {
-    path.canonicalize()?.ancestors().take(3).try_for_each(|it| fs::File::open(it)?.sync_all())
-}
-
-/// Makes the file appear whole, but not durably.
-pub(crate) fn replace(path: &Path, parts: &[&[u8]]) -> Result<(), Error> {
-    let draft = path.with_file_name("draft");
-    let write = || {
-        let mut file = fs::File::create(&draft)?;
-        parts.iter().try_for_each(|part| file.write_all(part))?;
-        fs::rename(&draft, path)
-    };
-    write().map_err(|error| {
-        // On a full disk, leave the operator the room that there was.
-        let _ = fs::remove_file(&draft);
-        Error::file(draft, error)
-    })
+    path.canonicalize()?.ancestors().take(2).try_for_each(service::disk::sync)
 }
 
 /// Those names of a folder's files that can be parsed.

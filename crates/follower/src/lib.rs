@@ -10,6 +10,8 @@
 //! bookmark, or from genesis. It replays the rest. A failed write is fatal, and a fork is not.
 //! `docs/architecture.md` says why this is safe.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests may touch the disk"))]
+
 pub mod anchor;
 mod archive;
 pub mod bound;

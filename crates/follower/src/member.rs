@@ -51,6 +51,11 @@ pub(crate) async fn attend(
             sleep(LOOK_EVERY).await;
         }
     };
+    // A starting replica would take too low an anchor for the word that no later block was confirmed.
+    let has_rotted = || progress.0.known.lock().has_rotted;
+    while has_rotted() && !progress.is_live() {
+        sleep(LOOK_EVERY).await;
+    }
     loop {
         until_serving_is(true).await;
         let volume = federation.volume();

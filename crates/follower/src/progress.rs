@@ -49,6 +49,10 @@ pub enum Doubt {
     NoCutFile(Term),
     #[error("this node refuses the file cut-{0}, and its own log messages say why")]
     RefusedCut(Term),
+    #[error(
+        "the end of this signer's records has rotted, so it answers no poll until it sees the log grow; see \"Damaged records\" in the runbook"
+    )]
+    Rotted,
 }
 
 /// How far a [`Follower`](crate::Follower) is, for other tasks to ask.
@@ -94,6 +98,8 @@ pub(crate) struct Known {
     pub stuck: Option<Doubt>,
     pub refused_cut: Option<Doubt>,
     pub missed_cut: Option<Doubt>,
+    /// Whether the signer may have vouched for blocks that it can no longer read.
+    pub has_rotted: bool,
     pub has_stopped: bool,
 }
 
@@ -115,6 +121,7 @@ impl Shared {
             stuck: None,
             refused_cut: None,
             missed_cut: None,
+            has_rotted: false,
             has_stopped: false,
         };
         let (proven, leave_for, news) = Default::default();
@@ -258,6 +265,7 @@ impl Progress {
             .or(known.stuck)
             .or(fork.map(|(fork, _)| Doubt::Forked(fork)))
             .or(known.missed_cut)
+            .or(known.has_rotted.then_some(Doubt::Rotted))
             .or_else(too_few)
     }
 

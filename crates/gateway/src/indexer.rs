@@ -43,7 +43,12 @@ impl Indexer {
                         if let Err(follower::Error::Diverged(_) | follower::Error::Outvoted(_)) = update {
                             self.index.discard()?;
                         }
-                        self.take(&update?)?;
+                        let update = update?;
+                        self.take(&update)?;
+                        if update.state.is_snapshot_due() {
+                            self.index.sync()?;
+                            follower.has_stored(update.state.position());
+                        }
                     }
                     _ = filing.tick(), if has_unfiled => {
                         let state = follower.state();

@@ -15,6 +15,8 @@
 //! **Restart.** The index is a function of the log, written one whole block at a time. Whatever a crash leaves
 //! of it is a prefix, and the gateway replays the rest before it answers. No answer waits for a disk to sync.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests may touch the disk"))]
+
 mod answers;
 mod config;
 mod error;

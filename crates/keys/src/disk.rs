@@ -1,11 +1,11 @@
 //! Files that only their owner can read, and that appear whole or not at all.
 
 use std::fs::File;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
-use tempfile::NamedTempFile;
+use service::disk::{Draft, folder_of};
 use zeroize::Zeroizing;
 
 use crate::Problem;
@@ -32,10 +32,9 @@ pub(crate) fn read_open(file: File) -> Result<Zeroizing<Vec<u8>>, Problem> {
 
 /// Durable once this returns. Fails if the path exists.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> Result<(), Problem> {
-    match draft(path, bytes)?.persist_noclobber(path) {
-        Ok(_) => Ok(folder(path)?.sync_all()?),
-        Err(refusal) if refusal.error.kind() == ErrorKind::AlreadyExists => Err(Problem::Exists),
-        Err(refusal) => Err(refusal.error.into()),
+    match Draft::of(path, bytes)?.create() {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Err(Problem::Exists),
+        outcome => Ok(outcome?),
     }
 }
 
@@ -47,33 +46,15 @@ pub(crate) fn update<T>(
 ) -> Result<T, Problem> {
     // Replace the file itself, not a link to it.
     let path = &path.canonicalize()?;
-    let folder = folder(path)?;
+    let folder = File::open(folder_of(path))?;
     folder.lock()?;
     let (bytes, outcome) = change(&read(path)?)?;
-    let (draft, old) = (draft(path, &bytes)?, path.metadata()?);
+    let (draft, old) = (Draft::of(path, &bytes)?, path.metadata()?);
     // Root may be changing the file of a node that runs as another user.
-    fchown(&draft, Some(old.uid()), None)?;
+    fchown(draft.file(), Some(old.uid()), None)?;
     // An owner outside the file's group may not set that, and the group has no access anyway.
-    let _ = fchown(&draft, None, Some(old.gid()));
-    draft.as_file().set_permissions(old.permissions())?;
-    draft.as_file().sync_all()?;
-    draft.persist(path).map_err(|refusal| refusal.error)?;
-    folder.sync_all()?;
+    let _ = fchown(draft.file(), None, Some(old.gid()));
+    draft.file().set_permissions(old.permissions())?;
+    draft.replace()?;
     Ok(outcome)
-}
-
-/// A durable file beside `path`, which has mode 0600 from its first moment.
-fn draft(path: &Path, bytes: &[u8]) -> Result<NamedTempFile, Problem> {
-    let mut draft = NamedTempFile::new_in(parent(path))?;
-    draft.write_all(bytes)?;
-    draft.as_file().sync_all()?;
-    Ok(draft)
-}
-
-fn folder(path: &Path) -> std::io::Result<File> {
-    File::open(parent(path))
-}
-
-fn parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

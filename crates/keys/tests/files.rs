@@ -1,5 +1,7 @@
 //! Key files on a real disk.
 
+#![allow(clippy::disallowed_methods, reason = "tests may touch the disk")]
+
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::PathBuf;

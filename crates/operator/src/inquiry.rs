@@ -111,7 +111,7 @@ fn go_back(federation: &Federation, id: RequestId, position: &mut Position) -> R
 
 impl Place {
     fn leave(&self, scratch: &mut Scratch) -> Result<()> {
-        Ok(fs::write(scratch.create()?.join(PLACE), serde_json::to_vec(self)?)?)
+        Ok(service::write_atomically(scratch.create()?.join(PLACE), serde_json::to_vec(self)?)?)
     }
 }
 

@@ -7,6 +7,8 @@
 //!
 //! Each answer serialises for programs, and displays for people with a tab between columns.
 
+#![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests may touch the disk"))]
+
 pub mod books;
 pub mod card;
 pub mod checks;

@@ -1,8 +1,8 @@
 //! New keys for a sitting member. They get a signer of their own, since the old one is needed until its epoch retires.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf, absolute};
-use std::{fmt, fs};
 
 use anyhow::{Context, Result, ensure};
 use federation::{Card, Key};
@@ -87,7 +87,7 @@ impl Renewal {
         let (key_file, text) = (self.key_file(), self.next_config(passphrase_file)?);
         let config = self.folder.join(self.config_file.file_name().context("the configuration is no file")?);
         let draft = self.folder.join(format!("{}.draft", self.card.name));
-        fs::create_dir_all(&self.folder).with_context(|| format!("cannot make {}", self.folder.display()))?;
+        service::disk::create_public_folder(&self.folder)?;
         keys.create(&key_file, passphrase, work)?;
         files::create(&config, text.as_bytes(), Readers::Owner)?;
         card.write(&draft)?;

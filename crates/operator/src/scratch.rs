@@ -1,9 +1,6 @@
 //! The folder in which one release leaves its work for another, where the rules change.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Error, Result};
 use federation::rules::OtherRules;
@@ -36,7 +33,7 @@ impl Scratch {
     pub fn remove(self) {
         let is_ours =
             |folder: &PathBuf| folder.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
-        let _best_effort = self.0.filter(is_ours).map(fs::remove_dir_all);
+        let _best_effort = self.0.filter(is_ours).map(service::disk::remove);
     }
 }
 

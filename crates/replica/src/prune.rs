@@ -48,16 +48,19 @@ pub(super) async fn prune_before(
     is_awaited: fn(&Census, u64) -> bool,
 ) -> Result<Pruned, Error> {
     let (volumes, pruning) = (federation.volumes(), Pruning { federation, engine, census: OnceCell::new() });
-    let snapshots = Store::open(data_dir, None)?.list()?;
+    let snapshots = Store::open(data_dir, None)?;
     let mut done =
         Pruned { pruned: Vec::new(), first_kept: first_kept(data_dir), reason: "it has not ended" };
     // Until then, nodes that restart or are a little behind may still read the volume before it.
-    let has_snapshot_in = |next: &Volume| snapshots.first().is_some_and(|newest| newest.position > next.base);
+    let has_snapshot_in = |next: &Volume| snapshots.secures(next.base + 1);
     let delete = |volume: &Volume| service::disk::remove(engine.log_folder(volume.number));
     // An earlier run may have been cut short, or have found no copy.
     let given_up = volumes.iter().zip(volumes.iter().skip(1)).take(done.first_kept as usize);
-    for (volume, _) in given_up.filter(|(_, next)| has_snapshot_in(next)) {
-        if engine.log_folder(volume.number).exists() && pruning.may_delete(volume).await? {
+    for (volume, next) in given_up {
+        if engine.log_folder(volume.number).exists()
+            && pruning.may_delete(volume).await?
+            && has_snapshot_in(next)?
+        {
             done.pruned.extend(engine.has_blocks_of(volume.number).then_some(volume.number));
             delete(volume)?;
         }
@@ -65,7 +68,7 @@ pub(super) async fn prune_before(
     while let Some([volume, next, ..]) = volumes.get(done.first_kept as usize..)
         && volume.number < kept
     {
-        if !has_snapshot_in(next) {
+        if !has_snapshot_in(next)? {
             return Ok(Pruned { reason: "no snapshot has been taken since it ended", ..done });
         }
         let may_delete = pruning.may_delete(volume).await?;

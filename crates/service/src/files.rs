@@ -1,6 +1,5 @@
 //! The public files that operators pass around. They are TOML, and none is ever overwritten.
 
-use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fs, io};
@@ -8,7 +7,7 @@ use std::{fs, io};
 use anyhow::{Context, Result, anyhow, bail};
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{folder_of, sync_folder};
+use crate::disk::{self, Draft};
 
 /// Who may read a file.
 #[derive(Clone, Copy)]
@@ -45,13 +44,9 @@ pub fn write(path: &Path, comment: &str, value: &impl Serialize) -> Result<()> {
 
 /// Creates a file, whole and durably. Finding the same bytes there is no error, so a command can be run again.
 pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
-    let write = || {
-        draft(path, bytes, readers)?.persist_noclobber(path)?;
-        sync_folder(folder_of(path))
-    };
-    match write() {
+    match draft(path, bytes, readers).and_then(Draft::create) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => match fs::read(path) {
-            Ok(existing) if existing == bytes => Ok(()),
+            Ok(existing) if existing == bytes => Ok(disk::sync(path)?),
             _ => bail!("{} exists already with other contents; choose another name", path.display()),
         },
         outcome => outcome.with_context(|| format!("cannot write {}", path.display())),
@@ -60,19 +55,15 @@ pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
 
 /// The same for a configuration, which is the one kind of file that may be replaced. The same bytes leave it untouched.
 pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
-    let write = || {
-        if fs::read(path).ok().as_deref() != Some(bytes) {
-            draft(path, bytes, readers)?.persist(path)?;
-        }
-        sync_folder(folder_of(path))
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    if fs::read(path).is_ok_and(|existing| existing == bytes) {
+        return Ok(disk::sync(path)?);
+    }
+    draft(path, bytes, readers)
+        .and_then(Draft::replace)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
-fn draft(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<tempfile::NamedTempFile> {
-    let mut draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
-    draft.write_all(bytes)?;
-    draft.as_file().set_permissions(readers.permissions())?;
-    draft.as_file().sync_all()?;
-    Ok(draft)
+fn draft(path: &Path, bytes: &[u8], readers: Readers) -> io::Result<Draft> {
+    let draft = Draft::of(path, bytes)?;
+    draft.file().set_permissions(readers.permissions()).map(|()| draft)
 }

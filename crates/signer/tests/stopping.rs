@@ -1,5 +1,7 @@
 //! A signer that stops by itself. This is a binary of its own, as a signer takes over its process's signals.
 
+#![allow(clippy::disallowed_methods, reason = "tests may touch the disk")]
+
 use std::{fs, net::TcpListener};
 
 use federation::{

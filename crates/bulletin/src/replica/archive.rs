@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use service::disk;
 
 use crate::{
     Hash,
@@ -23,6 +24,8 @@ use crate::{
 const INDEX_ENTRY_BYTES: u64 = 8;
 /// The most records in one append, which is all that a power cut can tear.
 pub(super) const MAX_APPEND_RECORDS: usize = 1 << 16;
+/// More than the log holds in memory, and so more than one append.
+const MAX_APPEND_BYTES: u64 = 64 << 20;
 
 /// A place between two records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,8 +48,7 @@ struct NamedFile {
 
 impl NamedFile {
     fn open(path: PathBuf) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        Ok(Self { file: file.map_err(at(&path))?, path })
+        Ok(Self { file: disk::open(&path)?, path })
     }
 
     fn with<T>(&self, act: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
@@ -55,6 +57,15 @@ impl NamedFile {
 
     fn bytes(&self) -> io::Result<u64> {
         Ok(self.with(File::metadata)?.len())
+    }
+
+    fn shorten(&self, length: u64) -> io::Result<()> {
+        if self.bytes()? > length { disk::truncate(&self.path, length) } else { Ok(()) }
+    }
+
+    fn write_again_from(&self, offset: u64) -> io::Result<()> {
+        let end = self.bytes()?;
+        self.with(|file| disk::write_again(file, offset..end))
     }
 
     fn write_durably(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
@@ -70,15 +81,15 @@ pub(super) fn at(path: &Path) -> impl Fn(io::Error) -> io::Error {
 impl Archive {
     /// Opens or creates the files of the log whose first block has this parent, and returns where they end.
     pub fn open(folder: &Path, genesis: Hash, verifier: &Verifier) -> io::Result<(Self, Mark)> {
-        std::fs::create_dir_all(folder).map_err(at(folder))?;
+        disk::create_folder(folder)?;
         let open = |name| NamedFile::open(folder.join(name));
         let archive = Self { blocks: open("blocks")?, index: open("index")? };
         let end = archive.find_end()?;
-        archive.index.with(|file| file.set_len(end.height * INDEX_ENTRY_BYTES))?;
-        archive.index.with(File::sync_all)?;
+        let last_append = end.height.saturating_sub(MAX_APPEND_RECORDS as u64) * INDEX_ENTRY_BYTES;
+        archive.index.shorten(end.height * INDEX_ENTRY_BYTES)?;
+        archive.index.write_again_from(last_append)?;
         let end = archive.index_what_is_proven(end, genesis, verifier)?;
         archive.set_aside(end.offset, folder)?;
-        service::sync_folder(folder).map_err(at(folder))?;
         Ok((archive, end))
     }
 
@@ -86,20 +97,11 @@ impl Archive {
     fn set_aside(&self, offset: u64, folder: &Path) -> io::Result<()> {
         if self.blocks.bytes()? > offset {
             let path = folder.join(format!("unproven-from-{offset}-at-{}", service::now_us()));
-            let (mut tail, mut copy) = (&self.blocks.file, File::create_new(&path).map_err(at(&path))?);
-            self.blocks.with(|mut file| file.seek(SeekFrom::Start(offset)))?;
-            if let Err(error) = io::copy(&mut tail, &mut copy).and_then(|_| copy.sync_all()) {
-                // Or each start on a full disk would leave another part.
-                let _ = std::fs::remove_file(&path);
-                return Err(io::Error::new(
-                    error.kind(),
-                    format!("cannot write {}: {error}", path.display()),
-                ));
-            }
-            service::sync_folder(folder).map_err(at(folder))?;
+            disk::set_tail_aside(&self.blocks.path, offset, &path)?;
             tracing::info!(file = %path.display(), "set aside what nothing proves; delete it once the replica is ready");
         }
-        self.blocks.with(|file| file.set_len(offset))
+        // An earlier start may have been killed just as it shortened the file.
+        self.blocks.with(File::sync_all)
     }
 
     /// The end of the index, short of any entry that was torn.
@@ -127,7 +129,7 @@ impl Archive {
         }
         tracing::info!(after = end.height, unindexed_bytes, "checking the blocks that the index lacks");
         // A process that was killed may have left them unsynced.
-        self.blocks.with(File::sync_data)?;
+        self.blocks.write_again_from(end.offset + unindexed_bytes.saturating_sub(MAX_APPEND_BYTES))?;
         let mut parent = if end.height == 0 { genesis } else { self.record(end.height)?.hash };
         let mut frames = BufReader::new(&self.blocks.file);
         frames.seek(SeekFrom::Start(end.offset)).map_err(at(&self.blocks.path))?;

@@ -6,6 +6,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use service::disk;
+
 use super::node::Node;
 
 /// The name under which the engine stores something of this volume.
@@ -17,8 +19,7 @@ pub(super) fn partition(node: &Node, name: &str) -> String {
 pub(super) fn forget_votes_before(folder: &Path, number: u64) -> io::Result<()> {
     let volumes: BTreeSet<_> = list(folder)?.into_iter().map(|(volume, _)| volume).collect();
     for &volume in volumes.range(..number) {
-        fs::File::create(mark(folder, volume))?;
-        service::sync_folder(folder)?;
+        disk::open(mark(folder, volume))?;
         finish_forgetting(folder, volume)?;
     }
     Ok(())
@@ -32,12 +33,10 @@ pub(super) fn finish_forgetting(folder: &Path, number: u64) -> io::Result<()> {
         return Ok(());
     }
     for (_, path) in list(folder)?.into_iter().filter(|(volume, path)| *volume == number && *path != mark) {
-        fs::remove_dir_all(path)?;
+        disk::remove_folder(path)?;
     }
-    service::sync_folder(folder)?;
-    fs::remove_file(mark)?;
     // A mark that came back after a power cut would take new votes with it.
-    service::sync_folder(folder)
+    disk::remove(mark)
 }
 
 /// Deletes all that a data folder has of this volume and the later ones. If it is cut short, it must be repeated before a start.
@@ -50,10 +49,11 @@ pub(super) fn forget_from(data_dir: &Path, first: u64) -> io::Result<()> {
             let path = entry?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_prefix(prefix));
             if name.and_then(|name| name.split('-').next()?.parse().ok()) >= Some(first) {
-                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+                disk::remove(path)?;
             }
         }
-        service::sync_folder(folder)?;
+        // An earlier run may have been killed before its last sync.
+        disk::sync_folder(folder)?;
     }
     Ok(())
 }

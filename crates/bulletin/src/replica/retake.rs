@@ -4,7 +4,7 @@
 //! deliver a whole copy, alone. A turn that runs out doubles the later ones, so an honest source has enough time in the end,
 //! however slowly a liar delivers.
 
-use std::{fs, io, path::Path, time::Duration};
+use std::{io, path::Path, time::Duration};
 
 use tokio::time::{sleep, timeout};
 
@@ -56,12 +56,12 @@ impl Turn {
 pub(super) fn set_aside(folder: &Path) -> io::Result<()> {
     let aside = folder.with_extension("disputed");
     match if aside.try_exists().map_err(at(&aside))? {
-        fs::remove_dir_all(folder)
+        service::disk::remove(folder)
     } else {
-        fs::rename(folder, aside)
+        service::disk::rename(folder, aside)
     } {
         // It has just been pruned.
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        outcome => outcome.map_err(at(folder)),
+        outcome => outcome,
     }
 }

@@ -6,7 +6,6 @@
 
 use std::{
     convert::Infallible,
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -22,7 +21,7 @@ use crate::{
     anchor::Anchor,
     census::Health,
     files::{blocking, make_durable, stamp},
-    records::{Records, create_file, names},
+    records::{Records, names},
     snapshots::{Snapshot, Store},
 };
 
@@ -86,12 +85,12 @@ impl Folder {
             let (taking, failed) = (note.with_extension(TAKING), |error| Error::file(&note, error));
             // From here on the file may be this node's only copy of some blocks.
             make_durable(&file.path).map_err(|error| Error::file(&file.path, error))?;
-            create_file(&taking).map_err(failed)?;
+            service::disk::open(&taking).map_err(failed)?;
             self.drop_the_branch(&file, &accepted)?;
             let mut state = State::clone(&accepted.parent.state);
             state.apply_cut(&file.anchor(&federation.genesis.id).hash, file.cut());
             forget(&state)?;
-            fs::rename(&taking, &note).and_then(|()| service::sync_folder(&self.path)).map_err(failed)?;
+            service::disk::rename(&taking, &note).map_err(failed)?;
             tracing::warn!(term = %state.term(), position = %state.position(), "this node has taken a cut");
             federation.add_cut(file);
         }
@@ -162,8 +161,7 @@ impl Folder {
         records.drop_after(volume.number, height)?;
         let store = Store::open(&self.path, None)?;
         let mut dropped = store.list()?.into_iter().filter(|it| it.position > *snapshots_to);
-        dropped.try_for_each(|checkpoint| store.delete(checkpoint))?;
-        store.sync()
+        dropped.try_for_each(|checkpoint| store.delete(checkpoint))
     }
 
     /// Resolves once a file has come that this node would take. It tells the operator of one that it would not.
@@ -254,5 +252,5 @@ pub(super) fn with_adopted_cuts(federation: &Federation, data_dir: &Path) -> Res
 pub(crate) fn note_all(federation: &Federation, data_dir: &Path) -> Result<(), Error> {
     let is_new = !["snapshots", "records", "bulletin"].iter().any(|name| data_dir.join(name).exists());
     let mut notes = federation.cuts.iter().filter(|_| is_new).map(|file| note(federation, data_dir, file));
-    notes.try_for_each(|note| create_file(&note).map(drop).map_err(|error| Error::file(note, error)))
+    notes.try_for_each(|note| service::disk::open(&note).map(drop).map_err(|error| Error::file(note, error)))
 }

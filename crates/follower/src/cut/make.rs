@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
+    fs::File,
     io::{self, BufWriter, Seek, Write},
     num::NonZero,
     path::{Path, PathBuf},
@@ -118,7 +118,7 @@ fn gather(file: &CutFile, parent: &State, records: &Records, drafts: &Drafts) ->
 }
 
 fn assemble(signed: &SignedCut, parts: &[Part], drafts: &Drafts) -> io::Result<PathBuf> {
-    let mut file = File::create(drafts.file("cut"))?;
+    let mut file = service::disk::create_draft(drafts.file("cut"))?;
     file.write_all(&head(signed, parts.len() as u8))?;
     for part in parts {
         file.write_all(&part.bytes.to_be_bytes())?;
@@ -139,12 +139,12 @@ pub(crate) fn export(
     let mut rest = rest.map(Part::open).transpose()?;
     let header = rest.as_mut().map(Header::read).transpose().map_err(io::Error::other)?;
     let end = header.map_or(last, |header| *header.heights.end());
-    let (mut file, mut heights) = (BufWriter::new(File::create(path)?), 0..0);
+    let (mut file, mut heights) = (BufWriter::new(service::disk::create_draft(path)?), 0..0);
     for record in records.all_from(volume.number, 1) {
         if record.height() != heights.end {
             heights.start = record.height();
             file.rewind()?;
-            file.get_ref().set_len(0)?;
+            service::disk::truncate(path, 0)?;
             file.write_all(
                 &Header { namespace: volume.namespace.0, heights: heights.start..=end }.to_bytes(),
             )?;
@@ -249,6 +249,9 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     {
         return Ok(place);
     }
-    fs::copy(path, drafts.file("cut")).map_err(|error| Error::file(&place, error))?;
+    let mut copy = service::disk::create_draft(drafts.file("cut"))?;
+    File::open(path)
+        .and_then(|mut file| io::copy(&mut file, &mut copy))
+        .map_err(|error| Error::file(&place, error))?;
     drafts.publish(&drafts.file("cut")).map(|()| place)
 }

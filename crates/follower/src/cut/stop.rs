@@ -11,7 +11,7 @@ use super::adopt::with_adopted_cuts;
 use crate::{
     Error, Federation,
     anchor::{self, Anchor},
-    records::{Records, create_file},
+    records::Records,
 };
 
 /// The file whose presence freezes the anchor in one term.
@@ -30,10 +30,13 @@ impl Mark {
 /// Durably stops the signer with this data folder from acting on any block beyond the one returned, for the rest of its term.
 pub fn freeze(federation: &Federation, data_dir: &Path) -> Result<(Term, Anchor), Error> {
     federation.check_folder(data_dir)?;
+    if let Some(reason) = crate::records::doubt(data_dir)? {
+        return Err(Error::file(data_dir, format!("{reason}. Name another member's stop with --join")));
+    }
     loop {
         let (term, _) = look(federation, data_dir)?;
         let Mark(path) = Mark::new(data_dir, term);
-        create_file(&path).map_err(|error| Error::file(&path, error))?;
+        service::disk::open(&path)?;
         // The signer may be taking a cut at this moment.
         let (_, anchor) = look(federation, data_dir)?;
         if look(federation, data_dir)?.0 == term {
@@ -60,5 +63,5 @@ pub fn stop_in(federation: &Federation, data_dir: &Path, term: Term) -> Result<(
             format!("this signer has taken {own} cuts, and that member has taken {term}"),
         ));
     }
-    create_file(&path).map(drop).map_err(|error| Error::file(&path, error))
+    Ok(service::disk::open(&path).map(drop)?)
 }

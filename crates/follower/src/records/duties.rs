@@ -1,24 +1,22 @@
-//! What a signer does for its records in the background: it fills their gaps, drops old volumes, and gives replicas what they have lost.
+//! What a signer does for its records in the background: it fills their gaps, and gives replicas what they have lost.
 
-use std::{convert::Infallible, fs, io::Write, ops::RangeInclusive, thread, time::Duration};
+use std::{convert::Infallible, io::Write, ops::RangeInclusive, thread, time::Duration};
 
 use bulletin::{Hash, Record};
 use federation::{RULES, Volume};
 use futures::future::{join, join_all, pending};
-use service::Backoff;
+use service::disk;
 use tokio::{
     sync::{mpsc, watch},
     time::{sleep, timeout},
 };
 
-use super::{Batch, Records, Segment, create_file};
-use crate::{Error, Federation, Progress, anchor::Anchor, bound::Alarm, files::blocking, reader::Sight};
+use super::{Batch, Records, Segment};
+use crate::{Error, Federation, Progress, anchor::Anchor, files::blocking, reader::Sight};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A replay stores many certificates, and to show a newer one opens new connections.
 const SHOW_ONE_FOR: Duration = Duration::from_secs(1);
-/// Between looks for old volumes. While one is not archived, each look asks every replica.
-const ASK_IF_ARCHIVED: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(16) };
 const QUEUED_RECORDS: usize = 4;
 /// A gap is filled from its end, so that each piece can be checked against the block after it.
 const PIECE_BLOCKS: u64 = 4_096;
@@ -74,42 +72,7 @@ fn stream(records: Records, volume: u64, from: u64) -> mpsc::Receiver<Record> {
     receiver
 }
 
-/// Drops the records of all but the last two volumes, once they are archived. Till then they may be the only copy that
-/// outlasts the replicas.
-pub(crate) async fn drop_archived(
-    federation: Federation,
-    records: Records,
-    progress: Progress,
-) -> Infallible {
-    let (alarm, mut pause) = (Alarm::default(), ASK_IF_ARCHIVED.first);
-    loop {
-        let outcome = drop_old(&federation, &records, &progress).await;
-        alarm.follow(&outcome);
-        pause = if outcome.is_ok() { ASK_IF_ARCHIVED.first } else { ASK_IF_ARCHIVED.longest.min(2 * pause) };
-        sleep(pause).await;
-    }
-}
-
-async fn drop_old(federation: &Federation, records: &Records, progress: &Progress) -> Result<(), String> {
-    let (volumes, failed) = (federation.volumes(), |error: Error| error.to_string());
-    let [old @ .., _, newest] = &volumes[..] else { return Ok(()) };
-    // Till then the anchor may lie in an old volume.
-    if !progress.is_caught_up() || !records.newest.lock().contains_key(&newest.number) {
-        return Ok(());
-    }
-    for number in records.volumes().map_err(failed)? {
-        let Some(volume) = old.get(number as usize) else { break };
-        if !federation.is_archived(volume).await.map_err(failed)? {
-            return Err(format!("volume {number} is not archived"));
-        }
-        let folder = records.volume_folder(number);
-        let delete = move || fs::remove_dir_all(&folder).map_err(|error| Error::file(folder, error));
-        blocking(delete).await.map_err(failed)?;
-    }
-    Ok(())
-}
-
-/// Keeps all of the last two volumes. Nothing waits for this, so a failure only warns.
+/// Keeps all of the last two volumes, and mends what it has of older ones. Nothing waits for this, so a failure only warns.
 pub(crate) async fn keep_whole(federation: Federation, records: Records, progress: Progress) -> Infallible {
     loop {
         let volume = federation.volume();
@@ -118,7 +81,7 @@ pub(crate) async fn keep_whole(federation: Federation, records: Records, progres
                 match tend(&federation, &records, &progress, &volume).await {
                     Ok(()) => _ = timeout(CHECK_EVERY, records.damage.notified()).await,
                     Err(error) => {
-                        tracing::warn!(%error, "this signer's records of the last two volumes are not whole");
+                        tracing::warn!(%error, "this signer's records are not whole");
                         sleep(RETRY_AFTER).await;
                     }
                 }
@@ -152,28 +115,40 @@ async fn tend(
     for volume in &kept {
         let _tried_again_below = fill_gaps(federation, records, volume).await;
     }
+    // One volume that nobody delivers must not keep the others from being mended.
+    let mut outcome = Ok(());
     for volume in kept {
-        let (end, number) = (federation.ordered_end(volume), volume.number);
-        for Segment { first, last, .. } in records.newest_first(number)? {
-            let own = records.clone();
-            for mut hole in
-                blocking(move || Ok(holes(&own, number, first..=last.unwrap_or(u64::MAX), end))).await?
-            {
-                tracing::warn!(
-                    volume = number,
-                    hole.first,
-                    hole.last,
-                    "these records have rotted; fetching them again"
-                );
-                while hole.first <= hole.last {
-                    hole = fetch(federation, records, volume, hole).await?;
-                }
-            }
-            if last.is_some() {
-                sleep(CHECK_PAUSE).await;
+        outcome = outcome.and(mend(federation, records, volume).await);
+        outcome = outcome.and(fill_gaps(federation, records, volume).await);
+    }
+    // An older one is still here because no archive is known to hold it.
+    for number in records.volumes()?.into_iter().rev().filter(|number| *number < first_kept) {
+        outcome = outcome.and(mend(federation, records, &volumes[number as usize]).await);
+    }
+    outcome
+}
+
+/// Fetches again what has rotted.
+async fn mend(federation: &Federation, records: &Records, volume: &Volume) -> Result<(), Error> {
+    let (end, number) = (federation.ordered_end(volume), volume.number);
+    for Segment { first, last, path } in records.newest_first(number)? {
+        let own = records.clone();
+        let holes = blocking(move || Ok(holes(&own, number, first..=last.unwrap_or(u64::MAX), end))).await?;
+        // The volume may have been dropped meanwhile.
+        for mut hole in holes.into_iter().filter(|_| last.is_none() || path.exists()) {
+            tracing::warn!(
+                volume = number,
+                hole.first,
+                hole.last,
+                "these records have rotted; fetching them again"
+            );
+            while hole.first <= hole.last {
+                hole = fetch(federation, records, volume, hole).await?;
             }
         }
-        fill_gaps(federation, records, volume).await?;
+        if last.is_some() {
+            sleep(CHECK_PAUSE).await;
+        }
     }
     Ok(())
 }
@@ -248,7 +223,8 @@ async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap:
     let path = draft.clone();
     let write = blocking(move || {
         let mut write = || {
-            let mut file = create_file(&path)?;
+            let mut file =
+                disk::create_folder(disk::folder_of(&path)).and_then(|()| disk::create_draft(&path))?;
             std::iter::from_fn(|| batches.blocking_recv()).try_for_each(|batch| file.write_all(&batch))?;
             file.sync_data()
         };
@@ -282,7 +258,7 @@ async fn fetch(federation: &Federation, records: &Records, volume: &Volume, gap:
     let (written, last) = join(write, read).await;
     let (last, last_hash) = written.and(last)?;
     let path = records.closed_path(volume.number, first, last.height());
-    fs::rename(&draft, path).map_err(|error| Error::file(draft, error))?;
+    blocking(move || Ok(disk::rename(draft, path)?)).await?;
     if gap.is_the_end {
         records.note(volume.number, &last);
     }

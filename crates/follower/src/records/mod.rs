@@ -6,12 +6,15 @@
 
 mod aside;
 mod batch;
+mod damage;
+mod dropping;
 mod duties;
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Write},
+    io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -19,10 +22,16 @@ use std::{
 use bulletin::{Certified, Record};
 use federation::Volume;
 use parking_lot::Mutex;
+use service::disk;
 use tokio::sync::Notify;
 
-pub use self::batch::Batch;
-pub(crate) use self::duties::{drop_archived, keep_whole, resupply};
+pub use self::{batch::Batch, damage::doubt};
+use self::{damage::Contents, dropping::Room};
+pub(crate) use self::{
+    damage::end_the_doubt,
+    dropping::drop_archived,
+    duties::{keep_whole, resupply},
+};
 use crate::{Error, anchor::Anchor, files::if_there};
 
 pub(crate) const FOLDER: &str = "records";
@@ -37,6 +46,7 @@ pub(crate) struct Records {
     newest: Arc<Mutex<BTreeMap<u64, Certified>>>,
     /// Rings when a reader has met a hole.
     damage: Arc<Notify>,
+    room: Arc<Room>,
 }
 
 struct Segment {
@@ -61,18 +71,11 @@ struct Open {
     last: u64,
 }
 
-/// What a segment's whole batches hold.
-#[derive(Default)]
-struct Contents {
-    bytes: usize,
-    anchor: Option<Anchor>,
-    last: Option<Record>,
-}
-
 impl Records {
     /// Those in this data folder, if any.
     pub fn at(data_dir: &Path) -> Self {
-        Self { folder: data_dir.join(FOLDER), newest: Arc::default(), damage: Arc::default() }
+        let (newest, damage, room) = Default::default();
+        Self { folder: data_dir.join(FOLDER), newest, damage, room }
     }
 
     fn volume_folder(&self, volume: u64) -> PathBuf {
@@ -158,14 +161,14 @@ impl Records {
     pub fn anchor(&self) -> Result<Option<Anchor>, Error> {
         for volume in self.volumes()?.into_iter().rev() {
             for Segment { path, .. } in self.newest_first(volume)? {
-                let bytes =
-                    match fs::read(&path).and_then(|bytes| File::open(&path)?.sync_data().map(|()| bytes)) {
-                        // It has just been closed.
-                        Err(_) if !self.segments(volume)?.iter().any(|it| it.path == path) => {
-                            return self.anchor();
-                        }
-                        read => read.map_err(|error| Error::file(path, error))?,
-                    };
+                let bytes = match fs::read(&path).and_then(|bytes| disk::sync_contents(&path).map(|()| bytes))
+                {
+                    // It has just been closed.
+                    Err(_) if !self.segments(volume)?.iter().any(|it| it.path == path) => {
+                        return self.anchor();
+                    }
+                    read => read.map_err(|error| Error::file(path, error))?,
+                };
                 if let Some(anchor) = Batch::all(&bytes).filter_map(|batch| batch.anchor).last() {
                     return Ok(Some(anchor));
                 }
@@ -179,38 +182,43 @@ impl Records {
         let volumes = self.volumes()?;
         let _lock = volumes.first().map(|_| self.lock()).transpose()?;
         for number in volumes.into_iter().rev().filter(|number| *number >= volume) {
-            let (folder, height) = (self.volume_folder(number), if number == volume { height } else { 0 });
-            for Segment { first, path, .. } in
+            let height = if number == volume { height } else { 0 };
+            for segment in
                 self.newest_first(number)?.into_iter().filter(|it| it.last.is_none_or(|last| last > height))
             {
-                let shorten = || {
-                    let bytes = fs::read(&path)?;
-                    let ends =
-                        Batch::all(&bytes).filter_map(|it| Some((it.records().pop()?.height(), it.end)));
-                    let Some((last, end)) = ends.take_while(|(last, _)| *last <= height).last() else {
-                        return fs::remove_file(&path);
-                    };
-                    truncate(&path, end)?;
-                    fs::rename(&path, self.closed_path(number, first, last))
-                };
-                shorten()
-                    .and_then(|()| service::sync_folder(&folder))
-                    .map_err(|error| Error::file(&path, error))?;
+                let bytes = fs::read(&segment.path).map_err(|error| Error::file(&segment.path, error))?;
+                let batches = Batch::all(&bytes).filter_map(|it| Some((it.records().pop()?.height(), it)));
+                let (kept, dropped): (Vec<_>, Vec<_>) = batches.partition(|(last, _)| *last <= height);
+                let end = kept.last().map_or(0, |(_, batch)| batch.end);
+                if end < dropped.first().map_or(bytes.len(), |(_, batch)| batch.start()) {
+                    // What cannot be read may be of the branch that goes on.
+                    segment.set_aside_from(end)?;
+                } else if end == 0 {
+                    disk::remove(&segment.path)?;
+                } else {
+                    disk::truncate(&segment.path, end as u64)?;
+                }
+                if let Some((last, _)) = kept.last() {
+                    disk::rename(&segment.path, self.closed_path(number, segment.first, *last))?;
+                }
             }
         }
-        Ok(())
+        // A cut ends the signer's word on all earlier blocks.
+        self.forget_the_rot()
     }
 
     /// By their ends, since one that mends another lies within it.
     fn newest_first(&self, volume: u64) -> Result<Vec<Segment>, Error> {
         let mut segments = self.segments(volume)?;
-        segments.sort_by_key(|segment| std::cmp::Reverse(segment.last.unwrap_or(u64::MAX)));
+        segments.sort_by_key(|segment| {
+            std::cmp::Reverse(segment.last.map_or((u64::MAX, segment.first), |last| (last, 0)))
+        });
         Ok(segments)
     }
 
     /// A follower's thread outlives it by a moment, and nobody must write beside that.
     fn lock(&self) -> Result<File, Error> {
-        let folder = create_folder(&self.folder).and_then(|()| File::open(&self.folder));
+        let folder = disk::create_folder(&self.folder).and_then(|()| File::open(&self.folder));
         let locked = folder.and_then(|folder| folder.lock().map(|()| folder));
         locked.map_err(|error| Error::file(&self.folder, error))
     }
@@ -221,25 +229,24 @@ impl Records {
 }
 
 impl Appender {
-    /// Opens or creates the folder, cuts off a write that was torn, and gives the anchor. It blocks.
+    /// Opens or creates the folder, sets aside what cannot be read at its end, and gives the anchor. It blocks.
     pub fn open(data_dir: &Path) -> Result<(Self, Option<Anchor>), Error> {
         let records = Records::at(data_dir);
         let _lock = records.lock()?;
-        let (mut appender, mut anchor) = (Self { records: records.clone(), open: None, _lock }, None);
+        let (mut appender, anchor) =
+            (Self { records: records.clone(), open: None, _lock }, records.mend_the_end()?);
         for volume in records.volumes()? {
             for segment in records.newest_first(volume)? {
-                let path = segment.path.clone();
-                let Contents { bytes, anchor: found, last } =
-                    salvage(&path).map_err(|error| Error::file(&path, error))?;
-                let Some(last) = last else { continue };
+                let Contents { last: Some(last), bytes, last_batch, .. } = segment.contents()? else {
+                    continue;
+                };
                 records.note(volume, &last);
-                anchor = found.or(anchor);
                 if segment.last.is_none() {
                     appender.close()?;
-                    let file = File::options()
-                        .append(true)
-                        .open(&path)
-                        .map_err(|error| Error::file(&path, error))?;
+                    let file = disk::open(&segment.path)?;
+                    // The last process may have ended before its sync, or because that failed.
+                    disk::write_again(&file, last_batch as u64..bytes as u64)
+                        .map_err(|error| Error::file(&segment.path, error))?;
                     appender.open = Some(Open { volume, segment, file, bytes, last: last.height() });
                 }
                 break;
@@ -260,12 +267,14 @@ impl Appender {
         if !self.open.as_ref().is_some_and(goes_on) {
             self.close()?;
             let path = self.records.volume_folder(volume).join(first.to_string());
-            let file = create_file(&path).map_err(|error| Error::file(&path, error))?;
+            disk::create_folder(disk::folder_of(&path))?;
+            let file = disk::open(&path)?;
+            self.records.room.look_again();
             self.open =
                 Some(Open { volume, segment: Segment { first, last: None, path }, file, bytes: 0, last: 0 });
         }
         let (open, batch) = (self.open.as_mut().expect("one is open"), Batch::encode(records, Some(anchor)));
-        let written = open.file.write_all(&batch).and_then(|()| open.file.sync_data());
+        let written = open.file.write_all_at(&batch, open.bytes as u64).and_then(|()| open.file.sync_data());
         written.map_err(|error| Error::file(&open.segment.path, error))?;
         (open.bytes, open.last) = (open.bytes + batch.len(), last.height());
         self.records.note(volume, last);
@@ -274,54 +283,12 @@ impl Appender {
 
     fn close(&mut self) -> Result<(), Error> {
         let Some(Open { volume, segment, last, .. }) = self.open.take() else { return Ok(()) };
-        let renamed = fs::rename(&segment.path, self.records.closed_path(volume, segment.first, last));
-        let synced = renamed.and_then(|()| service::sync_folder(self.records.volume_folder(volume)));
-        synced.map_err(|error| Error::file(segment.path, error))
+        Ok(disk::rename(&segment.path, self.records.closed_path(volume, segment.first, last))?)
     }
-}
-
-/// Cuts a segment off after its last whole batch, or deletes it if it has none.
-fn salvage(path: &Path) -> io::Result<Contents> {
-    let bytes = fs::read(path)?;
-    let contents = Batch::all(&bytes).last().map(|it| Contents {
-        bytes: it.end,
-        anchor: it.anchor,
-        last: it.records().pop(),
-    });
-    let contents = contents.unwrap_or_default();
-    if contents.bytes < bytes.len() {
-        let lost_bytes = bytes.len() - contents.bytes;
-        tracing::warn!(path = %path.display(), lost_bytes, "the last records are torn or damaged; carrying on from those before");
-    }
-    if contents.last.is_none() {
-        fs::remove_file(path)?;
-    } else {
-        // A process that was killed between its write and its sync leaves an anchor that is not durable yet.
-        truncate(path, contents.bytes)?;
-    }
-    Ok(contents)
-}
-
-fn truncate(path: &Path, bytes: usize) -> io::Result<()> {
-    let file = File::options().write(true).open(path)?;
-    file.set_len(bytes as u64).and_then(|()| file.sync_data())
 }
 
 /// A folder that is missing has none.
 pub(crate) fn names(folder: &Path) -> Result<Vec<String>, Error> {
     let files = if_there(folder, fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>))?;
     Ok(files.iter().flatten().filter_map(|file| file.file_name().into_string().ok()).collect())
-}
-
-fn create_folder(folder: &Path) -> io::Result<()> {
-    fs::create_dir_all(folder)?;
-    service::sync_folder(service::folder_of(folder))
-}
-
-/// An empty file whose name outlasts a power cut.
-pub(crate) fn create_file(path: &Path) -> io::Result<File> {
-    create_folder(service::folder_of(path))?;
-    let file = File::create(path)?;
-    service::sync_folder(service::folder_of(path))?;
-    Ok(file)
 }

@@ -14,16 +14,15 @@ use std::{
 use federation::{Digest, page::Page};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use service::disk;
 
 use crate::{
     Error,
-    files::{if_there, names_in, replace},
+    files::{if_there, names_in},
 };
 
 /// How many pages are compared again at each snapshot.
 const RECHECKED: usize = 64;
-/// Beyond this, as after a fetch or an upgrade, each page is synced. Payouts' own syncs would wait behind a larger backlog.
-const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 /// Reading and hashing pages is most of a start.
 const READERS: usize = 8;
 
@@ -33,12 +32,14 @@ pub(super) type Elsewhere<'a> = &'a (dyn Fn(Digest) -> Option<Page> + Sync);
 #[derive(Clone)]
 pub(super) struct Pages {
     folder: PathBuf,
+    are_public: bool,
+    /// Those that this process has written, or compared and synced.
     sound: Arc<Mutex<BTreeSet<Digest>>>,
 }
 
 impl Pages {
-    pub fn beside(snapshots: &Path) -> Self {
-        Self { folder: snapshots.join("pages"), sound: Arc::default() }
+    pub fn beside(snapshots: &Path, are_public: bool) -> Self {
+        Self { folder: snapshots.join("pages"), are_public, sound: Arc::default() }
     }
 
     pub fn path(&self, name: Digest) -> PathBuf {
@@ -72,48 +73,58 @@ impl Pages {
         self.write(fetched.iter()).map(|_| fetched)
     }
 
-    /// Makes sure that the folder has these pages. Returns how many bytes it had to write.
+    /// Makes sure that the folder has these pages, durably. Returns how many bytes it had to write.
     pub fn write<'a>(&self, pages: impl Iterator<Item = &'a Page>) -> Result<u64, Error> {
-        let (mut sound, mut written) = (self.sound.lock(), 0);
-        for name in sound.iter().copied().choose_multiple(&mut rand::thread_rng(), RECHECKED) {
-            sound.remove(&name);
-        }
+        let (mut sound, mut missing, mut new) = (self.sound.lock(), Vec::new(), BTreeSet::new());
+        let rechecked = sound.iter().copied().choose_multiple(&mut rand::thread_rng(), RECHECKED);
         for page in pages {
-            let path = self.path(page.name());
+            let (name, path) = (page.name(), self.path(page.name()));
+            let is_believed = sound.contains(&name) && !rechecked.contains(&name);
             let is_there = fs::metadata(&path).is_ok_and(|file| file.len() == page.bytes().len() as u64)
-                && (sound.contains(&page.name()) || fs::read(&path).is_ok_and(|file| file == page.bytes()));
-            if !is_there {
-                fs::create_dir_all(&self.folder).map_err(|error| Error::file(&self.folder, error))?;
-                replace(&path, &[page.bytes()])?;
-                written += page.bytes().len() as u64;
-                if written > MAX_UNSYNCED_BYTES {
-                    sync(&path)?;
-                }
+                && (is_believed || fs::read(&path).is_ok_and(|file| file == page.bytes()));
+            if is_there && sound.contains(&name) || !new.insert(name) {
+                continue;
             }
-            sound.insert(page.name());
+            match is_there {
+                true => disk::sync_contents(&path)?,
+                false => missing.push((path, page.bytes())),
+            }
         }
-        Ok(written)
+        if !new.is_empty() {
+            if self.are_public {
+                disk::create_public_folder(&self.folder)
+            } else {
+                disk::create_folder(&self.folder)
+            }?;
+            match missing.is_empty() {
+                true => disk::sync_contents(&self.folder)?,
+                false => disk::write_each(&missing, self.are_public)?,
+            }
+        }
+        sound.extend(new);
+        Ok(missing.iter().map(|(_, bytes)| bytes.len() as u64).sum())
+    }
+
+    /// Whether these pages are all sound. If so, they are durable too.
+    pub fn secure(&self, names: &[Digest]) -> Result<bool, Error> {
+        for name in names {
+            let path = self.path(*name);
+            if self.read(*name)?.is_none() || if_there(&path, disk::sync_contents(&path))?.is_none() {
+                return Ok(false);
+            }
+        }
+        if_there(&self.folder, disk::sync(&self.folder)).map(|_| true)
     }
 
     /// Deletes every other page.
     pub fn keep_only(&self, named: &BTreeSet<Digest>) -> Result<(), Error> {
         self.sound.lock().retain(|name| named.contains(name));
-        let mut others =
-            self.list()?.into_iter().filter(|name| !named.contains(name)).map(|it| self.path(it));
-        others.try_for_each(|path| if_there(&path, fs::remove_file(&path)).map(drop))
-    }
-
-    /// Its files, and then the folder.
-    pub fn paths(&self) -> Result<Vec<PathBuf>, Error> {
-        Ok(self.list()?.into_iter().map(|name| self.path(name)).chain([self.folder.clone()]).collect())
+        let others = self.list()?.into_iter().filter(|name| !named.contains(name));
+        disk::remove_each(&Vec::from_iter(others.map(|name| self.path(name))))?;
+        Ok(disk::remove_drafts(&self.folder)?)
     }
 
     fn list(&self) -> Result<Vec<Digest>, Error> {
         Ok(if_there(&self.folder, names_in(&self.folder))?.unwrap_or_default())
     }
-}
-
-/// Makes a file or a folder durable, if it is there.
-pub(super) fn sync(path: &Path) -> Result<(), Error> {
-    if_there(path, fs::File::open(path).and_then(|file| file.sync_all())).map(drop)
 }

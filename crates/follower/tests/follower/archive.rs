@@ -54,12 +54,16 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
     assert!(!log.exists());
     assert_eq!(site.afresh().archive(0).await.unwrap(), [site.path("archive/volume-00001.log")]);
 
+    let mut scout = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
+    let end = until(&mut scout, |update| update.state.volume().number == 2).await.unwrap();
     // A replica that holds no block needs no archive. But one whose last snapshot ends a volume keeps that.
     fs::remove_dir_all(site.path("archive")).unwrap();
     fs::create_dir_all(site.path("new/snapshots")).unwrap();
     fs::copy(site.path("b1/volumes.json"), site.path("new/volumes.json")).unwrap();
     let at_the_end = Checkpoint { position: site.federation.volume().base, ..site.snapshots("b1")[0] };
     fs::write(site.snapshot_path("new", at_the_end), []).unwrap();
+    assert!(site.prune("new").await.unwrap().pruned.is_empty(), "a name is no snapshot");
+    follower::snapshots::Snapshot { state: end.state, hash: end.hash }.save(&site.path("new")).unwrap();
     let done = site.prune("new").await.unwrap();
     assert_eq!((done.pruned, done.reason), (vec![0], "no snapshot has been taken since it ended"));
 }

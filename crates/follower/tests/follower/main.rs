@@ -1,5 +1,6 @@
 //! Followers against a real replica, on real sockets and files. The members are played by the test.
 
+#![allow(clippy::disallowed_methods, reason = "tests may touch the disk")]
 #![allow(clippy::unwrap_used, reason = "a test's helpers may panic too")]
 
 mod admission;
@@ -23,6 +24,7 @@ mod present;
 mod records;
 mod restart;
 mod resupply;
+mod rot;
 mod site;
 mod upgrades;
 mod volumes;

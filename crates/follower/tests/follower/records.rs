@@ -1,6 +1,6 @@
 //! A signer's own copy of the log.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use federation::Position;
 use follower::{Doubt, Follower, Options, records::Batch};
@@ -8,15 +8,15 @@ use tokio::task::JoinSet;
 
 use crate::{
     forger::{self, Forgery},
-    site::{Site, eventually, patiently, until},
+    site::{Site, eventually, follow_until, patiently, until},
 };
 
-fn signer(site: &Site) -> Options {
+pub fn signer(site: &Site) -> Options {
     Options { anchored: true, ..site.node("signer") }
 }
 
 /// The heights in its files of one volume.
-fn heights(site: &Site, volume: u64) -> Vec<u64> {
+pub fn heights(site: &Site, volume: u64) -> Vec<u64> {
     let segments = site.segments("signer", volume).into_iter().map(|it| fs::read(it).unwrap_or_default());
     let records =
         segments.flat_map(|it| Batch::all(&it).flat_map(|batch| batch.records()).collect::<Vec<_>>());
@@ -24,7 +24,7 @@ fn heights(site: &Site, volume: u64) -> Vec<u64> {
 }
 
 /// A signer whose only replica has these blocks.
-async fn follow_forgery(site: &Site, forgery: &Forgery, tasks: &mut JoinSet<()>) -> Follower {
+pub async fn follow_forgery(site: &Site, forgery: &Forgery, tasks: &mut JoinSet<()>) -> Follower {
     let mut config = follower::Config::new("genesis.toml");
     config.replicas.insert("b1".into(), forger::serve(vec![forgery.clone()], tasks).await.to_string());
     patiently(Follower::start(&config.load(site.path("config.toml")).unwrap(), signer(site))).await.unwrap()
@@ -148,4 +148,47 @@ async fn a_gap_is_filled_before_the_search_for_rot() {
     let mut follower = site.follow(signer(&site)).await;
     tasks.spawn(async move { while follower.next().await.is_ok() {} });
     eventually(|| heights(&site, 0).contains(&1)).await;
+}
+
+/// Ends this many volumes, and gives the position at which the last of them ends.
+pub async fn end_volumes(site: &Site, count: usize) -> Position {
+    let mut end = Position(0);
+    for _ in 0..count {
+        end = site.amend(|_| ()).await.position();
+    }
+    end
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archived_records_are_dropped_without_catching_up_but_only_beside_a_sound_snapshot() {
+    let site = Site::new();
+    let replica = site.start_replica();
+    site.make_key(&site.founder).await;
+    let end = end_volumes(&site, 2).await;
+    let mut follower = site.follow(signer(&site)).await;
+    follow_until(&mut follower, || !heights(&site, 2).is_empty()).await;
+    drop(follower);
+    site.await_silence("signer");
+    assert!(site.snapshots("signer").iter().any(|it| it.position >= end));
+    site.confirm().await;
+    site.afresh().archive(0).await.unwrap();
+    fs::rename(site.path("archive"), site.path("elsewhere")).unwrap();
+    replica.abort();
+    eventually(|| !service::DataDir::is_locked(site.path("b1"))).await;
+
+    let mut follower = site.follow(signer(&site)).await;
+    let flip_all = || {
+        for checkpoint in site.snapshots("signer") {
+            crate::rot::flip(&site.snapshot_path("signer", checkpoint), 40);
+        }
+    };
+    flip_all();
+    fs::rename(site.path("elsewhere"), site.path("archive")).unwrap();
+    // It looks again after two seconds.
+    let is_dropped = || !site.path("signer/records/0").exists();
+    let dropped = tokio::time::timeout(Duration::from_secs(5), follow_until(&mut follower, is_dropped)).await;
+    assert!(dropped.is_err(), "records were dropped that no snapshot replaces");
+    flip_all();
+    follow_until(&mut follower, is_dropped).await;
+    assert!(!follower.progress().is_caught_up() && !heights(&site, 1).is_empty());
 }

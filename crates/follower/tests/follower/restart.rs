@@ -5,7 +5,7 @@ use std::{fs, net::TcpStream};
 use federation::{Checkpoint, Digest, Position, Statement};
 use follower::{Error, Follower, Options, snapshots::Snapshot};
 
-use crate::site::{Site, eventually, follow_until, patiently, until};
+use crate::site::{Site, eventually, follow_until, patiently, unconfirmed, until};
 
 /// Runs node `n` until it has taken this many snapshots, and gives those that it has kept.
 async fn take_snapshots(site: &Site, count: usize) -> Vec<Checkpoint> {
@@ -111,12 +111,41 @@ async fn a_node_with_an_index_never_starts_after_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_with_an_index_keeps_a_snapshot_that_the_durable_index_has_reached() {
+    let site = Site::new();
+    site.start_replica();
+    let [.., reached] = take_snapshots(&site, 1).await[..] else { panic!("too few snapshots") };
+    let mut follower =
+        site.follow(Options { no_later_than: Some(reached.position), ..site.node("again") }).await;
+    let take_another = async |follower: &mut Follower| {
+        let newest = site.snapshots("again").pop();
+        tokio::join!(site.fill(), follow_until(follower, || site.snapshots("again").pop() > newest));
+    };
+    for _ in 0..5 {
+        take_another(&mut follower).await;
+    }
+    assert!(site.snapshots("again").contains(&reached));
+    follower.has_stored(follower.state().position());
+    take_another(&mut follower).await;
+    follow_until(&mut follower, || !site.snapshots("again").contains(&reached)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_full_disk_stops_the_node() {
     let site = Site::new();
     site.start_replica();
+    fs::create_dir_all(site.path("n/snapshots")).unwrap();
+    let (end, mut scout) = (site.fill().await, site.follow(unconfirmed()).await);
+    let spoil_the_draft = |update: &follower::Update| {
+        if update.state.is_snapshot_due() {
+            let (checkpoint, _) = Snapshot { state: update.state.clone(), hash: update.hash }.encode();
+            let draft = site.snapshot_path("n", checkpoint).with_added_extension("tmp");
+            std::os::unix::fs::symlink("/dev/full", draft).unwrap();
+        }
+        update.state.position() == end
+    };
+    until(&mut scout, spoil_the_draft).await.unwrap();
     let mut follower = site.follow(site.node("n")).await;
-    std::os::unix::fs::symlink("/dev/full", site.path("n/snapshots/draft")).unwrap();
-    site.fill().await;
     let error = until(&mut follower, |_| false).await.err().unwrap();
     assert!(error.to_string().contains("No space left"), "{error}");
     assert!(!follower.progress().is_caught_up());

@@ -38,6 +38,7 @@ impl Process {
     ) -> io::Result<Self> {
         let config = config.cloned().unwrap_or_default();
         tracing::warn!(?config, "this build can lie and export its shares: it must never hold real coins");
+        #[allow(clippy::disallowed_methods, reason = "only tests read these traces")]
         let open = |path: Option<PathBuf>| {
             path.map(|path| OpenOptions::new().create(true).append(true).open(resolve(file, &path)))
                 .transpose()
