@@ -13,3 +13,5 @@
 **Tests.** `a_replica_with_a_part_of_a_volume_that_nobody_serves_keeps_that_and_prunes_on`, `one_replica_cannot_keep_another_from_bounding_its_disk`.
 
 **Cost.** A part that too few archives hold stays on the disk, and counts against the limit.
+
+**The script.** That for Y6 passed without meeting its trigger, since the newcomers copied segment 0 before the others had let go of it. A copy that waits 4 s longer, and judges the same, met it and passed. `may-leave` then rightly says no until the leavers' archives have been handed on.

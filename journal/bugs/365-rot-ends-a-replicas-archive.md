@@ -13,3 +13,5 @@
 **Tests.** `a_replica_whose_own_copy_has_rotted_archives_that_of_another`.
 
 **Cost.** It waits 20 s for its own copy first, and then uses its ration at the others. This does not mend the copy on its disk.
+
+**What failed.** The tester's script passed the first fix only thanks to its restart. A step that had archived but not pruned counted as idle, and so was followed by a pause four times as long: 80 s. Now all four segments are archived after 22 s.

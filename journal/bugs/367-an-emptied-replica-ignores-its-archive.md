@@ -8,7 +8,7 @@
 
 **Cause.** A replica looked for a segment's file only on opening it, before it knew of the end. And older segments waited for ever behind one that nobody had.
 
-**Fix.** It copies from a file whenever one appears, and a segment in its archive counts as held. While newer copies gain nothing for 10 s, the older ones take turns.
+**Fix.** It copies from a file whenever one appears, and a segment in its archive counts as held. While newer copies gain nothing for 10 s, the older ones take turns. `/readyz` names the segments that it waits for.
 
 **Tests.** `a_new_disk_without_a_limit_copies_each_volume_that_it_learns_of_from_the_archive`, `a_volume_that_nobody_has_keeps_no_older_one_from_being_copied`.
 

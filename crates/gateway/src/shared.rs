@@ -71,8 +71,7 @@ impl Gateway {
         let mut unbounded = self.replica_watch.with_unbounded_disks();
         unbounded.extend(self.disk_alarm.is_raised().then(|| "this gateway".into()));
         let silent = self.progress.silent_members();
-        let scarce = self.replica_watch.copies().alarm(&self.view().state);
-        Doubt { lags, stalled_for, unconfirmed_for, silent, unbounded, scarce, cause: self.progress.doubt() }
+        Doubt { lags, stalled_for, unconfirmed_for, silent, unbounded, cause: self.progress.doubt() }
     }
 
     /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed

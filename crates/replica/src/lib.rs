@@ -221,7 +221,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
         Err(error) = follow(&federation, &data, states, does_its_part, &probes) => Err(error.into()),
         Err(error) = volumes::keep_current(&federation, data.path(), &from_files, &stock.inventory, kept) => Err(error.into()),
-        never = explain_the_wait(&status, &probes) => match never {},
+        never = explain_the_wait(&status, uncopied, &probes) => match never {},
         never = copies::keep_excusing(&federation, &public_key, &stock, &excused) => match never {},
         never = addresses => match never {},
         never = serving => match never {},
@@ -251,10 +251,13 @@ fn is_listed(federation: &Federation, key: &[u8; 32]) -> bool {
 }
 
 /// It does not wait for the follower, which may get nowhere while the replicas wait.
-async fn explain_the_wait(status: &Status, probes: &Probes) -> Infallible {
+async fn explain_the_wait(status: &Status, uncopied: impl Fn() -> Vec<u64>, probes: &Probes) -> Infallible {
     loop {
         let words = status.explain_the_wait().map(|it| it + "\nSee \"The replicas wait\" in the runbook.\n");
-        probes.explain(words.unwrap_or_default());
+        let copies = Some(uncopied()).filter(|it| !it.is_empty()).map(|volumes| {
+            format!("It has yet to copy the volumes {volumes:?} from another replica. Their files in its archive will do too.\n")
+        });
+        probes.explain(words.or(copies).unwrap_or_default());
         tokio::time::sleep(READINESS_INTERVAL).await;
     }
 }

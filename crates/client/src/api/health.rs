@@ -232,6 +232,9 @@ pub struct Replicas {
     /// Those that have been removed, and may go only briefly, since they may hold the last copies of a finished volume,
     /// or an open motion adds them again.
     pub leaving: Vec<Leaving>,
+    /// Which finished volumes too few of them hold, if any: the message of the alarm of this name.
+    #[serde(default)]
+    pub history_at_risk: Option<String>,
     /// How many are voting.
     pub voting: u16,
     /// How many must, for the log to grow.

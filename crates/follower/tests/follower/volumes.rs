@@ -51,10 +51,13 @@ impl Spare {
         bulletin::ReplicaInfo { name, key, peer_address, client_address }
     }
 
-    async fn is_ready(&self) -> bool {
+    async fn readyz(&self) -> reqwest::Result<reqwest::Response> {
         let http = reqwest::Client::builder().no_proxy().build().unwrap();
-        let answer = http.get(format!("http://{}/readyz", self.ports.address(2))).send().await;
-        answer.is_ok_and(|answer| answer.status() == 200)
+        http.get(format!("http://{}/readyz", self.ports.address(2))).send().await
+    }
+
+    async fn is_ready(&self) -> bool {
+        self.readyz().await.is_ok_and(|answer| answer.status() == 200)
     }
 
     pub async fn await_readiness(&self, wanted: bool) {
@@ -279,6 +282,12 @@ async fn a_new_disk_is_not_ready_and_prunes_nothing_while_the_only_copy_is_out_o
     site.fill().await;
     sleep(Duration::from_secs(2)).await;
     assert!(!b2.is_ready().await, "it is ready without volume 0");
+    patiently(async {
+        while !b2.readyz().await.unwrap().text().await.unwrap().contains("copy the volumes [0]") {
+            sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
     assert_eq!(
         site.prune("b2").await.unwrap().first_kept,
         0,

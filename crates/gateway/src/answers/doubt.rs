@@ -17,8 +17,6 @@ pub(crate) struct Doubt {
     pub silent: BTreeSet<String>,
     /// The nodes that cannot keep their disks within their limits.
     pub unbounded: Vec<String>,
-    /// Which finished volumes have too few copies, if any do.
-    pub scarce: Option<String>,
     /// What its follower has found.
     pub cause: Option<follower::Doubt>,
 }

@@ -21,12 +21,14 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     }
     // Those that vote have just seen the log grow, whichever links are cut.
     let margin = margin(items.iter(), needed).max((voting as i32 - needed as i32).min(0));
-    let (former, leaving) = removed(state, &watch.copies());
+    let copies = watch.copies();
+    let (former, leaving) = removed(state, &copies);
     Replicas {
         position: state.position(),
         items,
         former,
         leaving,
+        history_at_risk: copies.alarm(state),
         voting: voting as u16,
         needed: needed as u16,
         margin,

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use harness::{Devnet, Options};
+use harness::{Devnet, Options, Rotation};
 
 use crate::bank::eventually;
 
@@ -60,4 +60,29 @@ async fn a_removed_replica_may_not_leave_while_todays_have_only_pruned_a_volume(
     devnet.restart("g1").await?;
     assert!(insist(&devnet, &ask, "Yes, for good").await?);
     await_alarm(&devnet, false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_signer_may_not_leave_until_a_volume_that_the_replicas_lost_is_archived() -> Result<()> {
+    let devnet =
+        Devnet::temporary(env!("CARGO_BIN_EXE_custody"), &Options { signers: 5, ..Options::quick() }).await?;
+    assert!(insist(&devnet, "devnet amend .", "").await?);
+    assert!(insist(&devnet, "devnet amend .", "").await?);
+    devnet.rotate(&Rotation::to("s2-s5")?).await?;
+    let ask = format!("may-leave --signer-only s1 --gateway {}", devnet.manifest().gateways[0]);
+    assert!(insist(&devnet, &ask, "Yes, for good").await?);
+    let key = devnet.federation().current_state().await?.active().expect("it is founded").group_key;
+    let bookmark =
+        format!("log bookmark --genesis genesis.toml --key {key} --from {}", devnet.node("b1")?.url());
+    insist(&devnet, &bookmark, "Saved").await?;
+
+    for name in ["b1", "b2", "b3", "b4"] {
+        fs::write(devnet.data_dir(name).join("first-volume"), "1")?;
+    }
+    assert!(!insist(&devnet, &ask, "may hold the last copy").await?);
+    let archive =
+        format!("log archive --genesis genesis.toml --signer-data {}", devnet.data_dir("s1").display());
+    insist(&devnet, &archive, "has every finished volume").await?;
+    assert!(insist(&devnet, &ask, "Yes, for good").await?);
+    Ok(())
 }

@@ -22,13 +22,22 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
             unconfirmed_for: None,
             silent: BTreeSet::new(),
             unbounded,
-            scarce: None,
+
             cause: None,
         },
         deferral: None,
         shed: None,
         keys: vec![KeyMargin { epoch, state, members: 7, threshold: 5, able: 7, margin: 2, missing }],
-        replicas: Replicas { position: Position(1), items, former, leaving, voting: 4, needed: 3, margin: 1 },
+        replicas: Replicas {
+            position: Position(1),
+            items,
+            former,
+            leaving,
+            history_at_risk: None,
+            voting: 4,
+            needed: 3,
+            margin: 1,
+        },
         sponsors: Vec::new(),
     };
     change(&mut it);
