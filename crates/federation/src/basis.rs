@@ -11,7 +11,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Digest, Key, Position, State, Statement,
+    Basis, Digest, Key, Position, State, Statement, Term,
     ceremony::{Ceremony, Phase, digest_of},
     motion::Motion,
     units::BlockName,
@@ -30,7 +30,7 @@ impl State {
     pub fn basis(&self, author: &Key, statement: &Statement) -> Option<Basis> {
         match statement {
             Statement::Propose(motion) => self.basis_of_proposal(motion),
-            Statement::Approve(_) => self.newest_ceremony().basis_of_votes(),
+            Statement::Approve(_) => Some(self.newest_ceremony().basis_of_votes()?.in_term(self.term())),
             Statement::Dealing { ceremony, .. } => self.ceremony(*ceremony)?.basis([]),
             Statement::Escrow { ceremony, .. } => {
                 let ceremony = self.ceremony(*ceremony)?;
@@ -66,7 +66,8 @@ impl State {
 
     /// The basis of a proposal of this motion, whoever makes it.
     pub fn basis_of_proposal(&self, motion: &Motion) -> Option<Basis> {
-        Some(motion.basis_after(self.halts(), self.ceremony(motion.ceremony)?.basis_of_votes()?))
+        let of_votes = self.ceremony(motion.ceremony)?.basis_of_votes()?;
+        Some(motion.basis_after(self.halts(), of_votes.in_term(self.term())))
     }
 
     /// Whether this is the basis that the motion gets if the running ceremony activates its key, or after the next halt.
@@ -75,7 +76,7 @@ impl State {
         let activated =
             self.running_ceremony().filter(|it| it.id == motion.ceremony).and_then(|it| it.basis([]));
         let present = self.ceremony(motion.ceremony).and_then(|it| it.basis_of_votes());
-        activated.into_iter().chain(present).any(|of_votes| {
+        activated.into_iter().chain(present).map(|it| it.in_term(self.term())).any(|of_votes| {
             (self.halts()..=self.halts() + 1)
                 .any(|halts| motion.basis_after(halts, of_votes.clone()) == *basis)
         })
@@ -100,6 +101,17 @@ impl State {
         if names.len() > REMEMBERED_BLOCKS {
             names.pop_front();
         }
+    }
+}
+
+impl Basis {
+    /// This basis of votes, after so many cuts. A cut can drop a vote that was carried, and the custodians then take it
+    /// again. So it voids all earlier approvals, which anyone could copy from the dropped blocks.
+    pub fn in_term(self, term: Term) -> Self {
+        if term.0 == 0 {
+            return self;
+        }
+        Self(threshold::tagged_hash("custody/basis/term/v1", &[&self.0, &term.0.to_be_bytes()]).into())
     }
 }
 

@@ -323,6 +323,7 @@ impl State {
             self.reserve += signed(planned.cost());
             deposits.iter().for_each(|deposit| self.held.all[deposit].place = Place::Apart);
         }
+        self.vault.end_landings();
         self.replace_sharing(epoch, RetiredKey { is_forfeited: true, ..RetiredKey::default() });
         self.emit(Event::Forfeited { epoch, cancelled: moves.iter().map(|planned| planned.txid).collect() });
     }

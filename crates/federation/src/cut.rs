@@ -306,6 +306,7 @@ impl State {
             self.abort_ceremony(AbortReason::Cut);
         }
         self.abort_bequest(AbortReason::Cut);
+        self.motions.void_all();
         self.sheets.want_none();
         self.carried_amendment = Some(Arc::new(cut.amendment()));
         self.end_block(hash)

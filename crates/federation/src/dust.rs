@@ -1,7 +1,7 @@
 //! Held deposits that can never be worth moving. Anyone can make millions, so beyond the first few the state keeps only
 //! their totals, and gateways keep the list. The motion that releases one must therefore say what it was.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bitcoin::{Amount, OutPoint};
 use imbl::OrdSet;
@@ -12,7 +12,7 @@ use crate::{
     Epoch, Event, Height, KeyId, State,
     books::{Tally, signed},
     coin::{Coin, Deposit},
-    governance::{MAX_RELEASES, Objection},
+    governance::Objection,
 };
 
 /// With this many held deposits on record, further dust is only counted.
@@ -59,19 +59,14 @@ impl State {
 
     /// The custodians vouch for what each deposit was. Whatever they state, the reserve pays no more than a disbursement could.
     pub(crate) fn check_dust(&self, all: &[Dust]) -> Result<(), Objection> {
-        let count = BTreeSet::from_iter(all.iter().map(|dust| dust.outpoint)).len();
-        if count != all.len() || !(1..=MAX_RELEASES).contains(&count) {
-            return Err(Objection::ReleaseCount);
-        }
         let (mut left, mut cost) = (self.dust.clone(), Amount::ZERO);
-        for &Dust { outpoint, amount, epoch, height, account } in all {
+        for &Dust { outpoint, amount, epoch, height, .. } in all {
             let is_other = self.held.get(&outpoint).is_some() || left.released.contains(&outpoint);
             let key = self.epoch(epoch).filter(|_| !is_other && amount < self.params.min_deposit);
             key.and_then(|record| left.take(record.key_id, amount)).ok_or(Objection::NotHeld(outpoint))?;
             if !self.is_dust_releasable(&outpoint, epoch, height) {
                 return Err(Objection::NotMoved(outpoint));
             }
-            account.point().ok_or(Objection::NoKey(account))?;
             cost += amount - self.deposit_fee(amount);
         }
         if cost > self.disbursable() { Err(Objection::Reserve(self.disbursable())) } else { Ok(()) }

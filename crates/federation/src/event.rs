@@ -23,7 +23,7 @@ pub enum Event {
     MotionApproved { motion: Digest, custodian: String, approvals: usize },
     /// A motion has its approvals, and takes effect.
     MotionCarried { motion: Digest },
-    /// A motion cannot be put, or no longer applies now that it has its approvals.
+    /// A motion will never be carried: it cannot be put, or did not apply when it got its last approval.
     MotionFailed { motion: Digest, reason: String },
     /// An amendment, or the volume's size, has made this block the last of its volume. These parameters have changed, from the next block on.
     VolumeOpened { volume: u64, params: BTreeMap<String, u64>, by_size: bool },

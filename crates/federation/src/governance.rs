@@ -132,7 +132,7 @@ impl Motions {
         }
     }
 
-    /// Voids every approval: they were given with another ceremony or committee in mind.
+    /// Voids every approval: they were given with another ceremony, committee or term in mind.
     pub(crate) fn void_all(&mut self) {
         self.void(|_| true);
     }
@@ -160,9 +160,23 @@ impl State {
         self.motions.closed.contains_key(id)
     }
 
+    /// Whether this objection of [`Self::check_motion`] will stand in every later block. Only then is its motion void.
+    pub fn is_final(&self, objection: &Objection) -> bool {
+        match objection {
+            Objection::Stale(its, newest) => its < newest,
+            Objection::Parent(parent) => self.active().is_some_and(|active| *parent < active.epoch),
+            Objection::Amendment(BadAmendment::Stale(volume)) => *volume <= self.volume().number,
+            // What could lift these would also make the motion stale.
+            Objection::Amendment(_) | Objection::NoCeremony => true,
+            Objection::Expired | Objection::Committee(_) | Objection::ReleaseCount | Objection::NoKey(_) => true,
+            _ => false,
+        }
+    }
+
     /// Says why a motion could not be carried now.
     pub fn check_motion(&self, motion: &Motion) -> Result<(), Objection> {
-        self.check_applies(motion)?;
+        self.check_form(motion)?;
+        self.check_money(&motion.action)?;
         if let Action::Amend(amendment) = &motion.action {
             self.volume_of(amendment).check_keys(amendment)?;
         }
@@ -177,10 +191,9 @@ impl State {
         Ok(new_cards.try_for_each(|card| card.check())?)
     }
 
-    /// All but the cards' signatures, the keys' ages, and the replicas' keys and signatures. Those wait for the last approval, or one custodian, and anyone
-    /// who copies its entry, could keep every node checking them.
-    fn check_applies(&self, motion: &Motion) -> Result<(), Objection> {
-        let require = |holds: bool, objection| if holds { Ok(()) } else { Err(objection) };
+    /// The checks that cost no more than the motion's length. All others wait for the last approval, which closes the motion.
+    /// Else one custodian, and anyone who copies its entry, could keep every node checking signatures or searching the vault.
+    fn check_form(&self, motion: &Motion) -> Result<(), Objection> {
         let newest = self.newest_ceremony().id;
         require(motion.ceremony == newest, Objection::Stale(motion.ceremony, newest))?;
         require(motion.expires >= self.now, Objection::Expired)?;
@@ -202,22 +215,27 @@ impl State {
                 require(self.running_ceremony().is_none(), Objection::CeremonyRunning)
             }
             Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
+            Action::Release(all) => check_releases(all.iter().copied()),
+            Action::ReleaseDust(all) => check_releases(all.iter().map(|dust| (dust.outpoint, dust.account))),
+            Action::Disburse { account, .. } => check_account(*account),
+            _ => Ok(()),
+        }
+    }
+
+    /// It may pass over the vault, but only once.
+    fn check_money(&self, action: &Action) -> Result<(), Objection> {
+        match action {
+            Action::Rotate { .. } | Action::Amend(_) | Action::Abort => Ok(()),
             Action::Resume { height } => {
                 require(self.is_halted(), Objection::NotHalted)?;
                 require(self.awaits_resume(), Objection::Rewound)?;
                 require(self.can_rewind_to(*height), Objection::Forgotten(*height))
             }
             Action::Release(releases) => {
-                let deposits: BTreeSet<_> = releases.iter().map(|(deposit, _)| *deposit).collect();
-                let count = deposits.len();
-                require(
-                    count == releases.len() && (1..=MAX_RELEASES).contains(&count),
-                    Objection::ReleaseCount,
-                )?;
-                releases.iter().try_for_each(|&(deposit, to)| {
+                let releasable = self.releasable();
+                releases.iter().try_for_each(|&(deposit, _)| {
                     let held = self.held.get(&deposit).ok_or(Objection::NotHeld(deposit))?;
-                    require(self.is_releasable(held), Objection::NotMoved(deposit))?;
-                    require(to.point().is_some(), Objection::NoKey(to))
+                    require(releasable.contains(held), Objection::NotMoved(deposit))
                 })
             }
             Action::ReleaseLate(_) => require(!self.is_halted(), Objection::Halted),
@@ -230,13 +248,22 @@ impl State {
             Action::Abandon { txid } => {
                 require(self.vault.lost_deposits().any(|lost| lost == txid), Objection::NotLost)
             }
-            Action::Disburse { account, amount } => {
-                require(account.point().is_some(), Objection::NoKey(*account))?;
+            Action::Disburse { amount, .. } => {
                 require(!self.is_halted(), Objection::Halted)?;
                 let most = self.disbursable();
                 require((Amount::ONE_SAT..=most).contains(amount), Objection::Reserve(most))
             }
         }
+    }
+
+    /// Says why this member's custodian could not open the vote on a motion now.
+    pub fn check_proposal(&self, proposer: MemberIndex, motion: &Motion) -> Result<(), Objection> {
+        // Counted apart, so that no motion about money can change a rotation or a volume: see [`crate::succession`].
+        let alike = |other: &Action| other.is_about_succession() == motion.action.is_about_succession();
+        let open = self.motions.open.values();
+        let open = open.filter(|open| open.proposer == proposer && alike(&open.motion.action)).count();
+        require(open < MAX_OPEN_PER_CUSTODIAN, Objection::TooMany)?;
+        self.check_form(motion)
     }
 
     pub(crate) fn propose(&mut self, seal: Seal, motion: &Motion) {
@@ -246,17 +273,12 @@ impl State {
             return;
         }
         if !self.motions.open.contains_key(&id) {
-            // Counted apart, so that no motion about money can change a rotation or a volume: see [`crate::succession`].
-            let alike = |other: &Action| other.is_about_succession() == motion.action.is_about_succession();
-            let open = self.motions.open.values();
-            let open = open.filter(|open| open.proposer == proposer && alike(&open.motion.action)).count();
-            let verdict = if open < MAX_OPEN_PER_CUSTODIAN {
-                self.check_applies(motion)
-            } else {
-                Err(Objection::TooMany)
-            };
-            if let Err(objection) = verdict {
-                return self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
+            if let Err(objection) = self.check_proposal(proposer, motion) {
+                // Anyone can send it again later, so it has failed only if that would be no use.
+                if self.is_final(&objection) {
+                    self.emit(Event::MotionFailed { motion: id, reason: objection.to_string() });
+                }
+                return;
             }
             let open = OpenMotion {
                 motion: motion.clone(),
@@ -352,4 +374,18 @@ impl State {
             closed.remove(&id);
         }
     }
+}
+
+fn require(holds: bool, objection: Objection) -> Result<(), Objection> {
+    if holds { Ok(()) } else { Err(objection) }
+}
+
+fn check_account(account: Key) -> Result<(), Objection> {
+    require(account.point().is_some(), Objection::NoKey(account))
+}
+
+fn check_releases(mut all: impl ExactSizeIterator<Item = (OutPoint, Key)> + Clone) -> Result<(), Objection> {
+    let count = BTreeSet::from_iter(all.clone().map(|(deposit, _)| deposit)).len();
+    require(count == all.len() && (1..=MAX_RELEASES).contains(&count), Objection::ReleaseCount)?;
+    all.try_for_each(|(_, account)| check_account(account))
 }

@@ -42,7 +42,8 @@ impl State {
 
     /// Runs at the end of each settled block.
     pub(crate) fn release_late_deposits(&mut self) {
-        let ready = self.late_deposits(self.late_through).filter(|(held, _)| self.is_releasable(held));
+        let releasable = self.releasable();
+        let ready = self.late_deposits(self.late_through).filter(|(held, _)| releasable.contains(held));
         let ready = ready.map(|(held, account)| (held.deposit.outpoint, account));
         for (deposit, account) in Vec::from_iter(ready.take(MAX_RELEASED_PER_BLOCK)) {
             self.release(&deposit, account);

@@ -15,6 +15,7 @@ use crate::{
     coin::Coin,
     deposits::Held,
     epochs::{EpochRecord, EpochState},
+    steps::step,
     vault::{Flight, Route},
 };
 
@@ -84,7 +85,7 @@ impl State {
             .into_iter()
             .flatten()
             .filter(move |flight| is_meant(self, flight.planned.signer));
-        let inputs = flights.flat_map(|flight| flight.planned.inputs.iter().copied());
+        let inputs = flights.flat_map(|flight| flight.planned.inputs.iter().copied()).map(step);
         pools
             .flat_map(|(_, pool)| pool.largest_first())
             .chain(young.filter(move |(epoch, _)| is_meant(self, *epoch)).map(|(_, coin)| coin))

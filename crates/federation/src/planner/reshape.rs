@@ -221,7 +221,8 @@ impl State {
     }
 
     /// Whether a sponsor may raise this stuck reshape now: if it would be planned now, or requests lack coins.
-    pub(crate) fn may_bump_reshape(&self, Flight { planned, .. }: &Flight) -> bool {
+    /// `waiting` is [`Self::keys_whose_valuables_wait`].
+    pub(crate) fn may_bump_reshape(&self, Flight { planned, .. }: &Flight, waiting: &[Epoch]) -> bool {
         let (value, fee) = (value_of(&planned.inputs), self.sweep_fee_rate().of(planned.vbytes));
         let due = self.planner.patience.due_since(Work::Sweep(planned.signer));
         let bounds = self.bounds(value);
@@ -229,21 +230,25 @@ impl State {
         let is_urgent = match planned.purpose {
             Purpose::Move { .. } => value >= fee * MOVE_WORTH,
             _ => {
-                due.is_some() && (has_valuables || self.do_valuables_wait(planned.signer, bounds))
+                due.is_some() && (has_valuables || waiting.contains(&planned.signer))
                     || self.lacks_liquidity() && value >= self.piece() / 2
             }
         };
         !self.are_fees_too_high() && (is_urgent || self.is_time_for(due.unwrap_or(planned.planned_tip)))
     }
 
-    /// Whether this key has a valuable coin free, and none on its way. Sweeps of small coins have then borrowed all that
+    /// The keys that have a valuable coin free, and none on its way. Sweeps of small coins have then borrowed all that
     /// may be borrowed, so they must not wait for cheap fees.
-    fn do_valuables_wait(&self, epoch: Epoch, bounds: Bounds) -> bool {
-        let largest = self.vault.pool(epoch).and_then(|pool| pool.largest_first().next());
-        let sweeps = self.vault.flights().map(|flight| &flight.planned);
-        let mut sweeps = sweeps.filter(|it| it.signer == epoch && it.purpose == Purpose::Sweep);
-        largest.is_some_and(|coin| bounds.is_valuable(&coin))
-            && !sweeps.any(|it| bounds.is_valuable(&it.inputs[0]))
+    pub(crate) fn keys_whose_valuables_wait(&self) -> Vec<Epoch> {
+        let bounds = self.bounds(Amount::MAX_MONEY);
+        let has_one = |pool: &Pool| pool.largest_first().next().is_some_and(|coin| bounds.is_valuable(&coin));
+        let mut keys = Vec::from_iter(self.vault.pools().filter(|(_, pool)| has_one(pool)).map(|it| it.0));
+        for Flight { planned, .. } in self.vault.flights() {
+            if planned.purpose == Purpose::Sweep && bounds.is_valuable(&planned.inputs[0]) {
+                keys.retain(|epoch| *epoch != planned.signer);
+            }
+        }
+        keys
     }
 
     /// Whether this old key has coins that wait for cheaper fees, and the settled height at which they stop waiting.

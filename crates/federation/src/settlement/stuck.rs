@@ -4,7 +4,7 @@
 //! the flights that its member sees in trouble, and a flight is **stuck** while most members list it. The lists are
 //! empty while all is well.
 
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 use super::reports::{MAX_STUCK, Observation, Stuck};
 use crate::{Purpose, State, vault::Flight};
@@ -88,7 +88,9 @@ impl State {
             .stuck()
             .map(|(flight, _)| flight)
             .partition(|flight| flight.planned.is_payout() || ancestors.contains(&flight.planned.txid));
-        urgent.into_iter().chain(others.into_iter().filter(|flight| self.may_bump_reshape(flight))).collect()
+        let waiting = LazyCell::new(|| self.keys_whose_valuables_wait());
+        let others = others.into_iter().filter(|flight| self.may_bump_reshape(flight, &waiting));
+        urgent.into_iter().chain(others).collect()
     }
 
     /// The flights that most members report as stuck, each with whether most miss it in their mempools.

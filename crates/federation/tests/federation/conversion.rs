@@ -169,7 +169,7 @@ fn short_seasoning_is_raised_and_no_rewind_reaches_a_coin_that_may_be_spent() {
     assert_eq!([remembers(2), remembers(3)], [true, false]);
 
     let is_releasable =
-        |world: &World| world.state.is_releasable(world.state.held_deposits().next().unwrap());
+        |world: &World| world.state.releasable().contains(world.state.held_deposits().next().unwrap());
     world.advance(7);
     assert!(!is_releasable(&world) && world.state.young_coins().count() == 1);
     world.advance(1);

@@ -51,7 +51,7 @@ fn advance_and_leave(world: &mut World, blocks: u64) {
 }
 
 fn is_releasable(world: &World, deposit: &OutPoint) -> bool {
-    world.state.is_releasable(world.state.held_deposit(deposit).unwrap())
+    world.state.releasable().contains(world.state.held_deposit(deposit).unwrap())
 }
 
 fn last_spend_of_epoch_0(world: &World) -> u64 {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{Address, Amount, Txid};
 use client::api::*;
-use federation::{FeeRate, Key, Purpose, Sequence, State, vault::Flight, withdrawals::Refusal};
+use federation::{FeeRate, Key, Purpose, Sequence, State, releasable::Releasable, vault::Flight, withdrawals::Refusal};
 
 use crate::{
     index::{Decision, DepositRecord, Outcome, PartRecord},
@@ -102,7 +102,8 @@ fn parts(view: &View, sequence: Sequence, amount: Amount) -> Vec<WithdrawalPart>
     }
 }
 
-pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
+/// All deposits of one answer share `releasable`.
+pub(crate) fn deposit(view: &View, releasable: &Releasable, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
     let (state, txid) = (&view.state, deposit.outpoint.txid);
     let height = view.index.last_height(&txid, deposit.height);
     Deposit {
@@ -118,7 +119,7 @@ pub(crate) fn deposit(view: &View, DepositRecord { deposit, held, release }: Dep
         status: if held.is_some() { DepositStatus::Held } else { DepositStatus::Credited },
         reason: held,
         releasable: match state.held_deposit(&deposit.outpoint) {
-            Some(recorded) => state.is_releasable(recorded),
+            Some(recorded) => releasable.contains(recorded),
             None => held.is_some() && state.is_dust_releasable(&deposit.outpoint, deposit.epoch, height),
         },
         released: release.is_some(),

@@ -18,7 +18,7 @@ pub(crate) fn known(view: &View, doubt: &Doubt, replicas: &Replicas, waits: Wait
     let held = view.index.deposits(DepositList::Held, 0).take_while(|_| view.started);
     let held = held.filter(|(_, record)| record.is_listed(Some(DepositStatus::Held), None));
     let stuck = || state.vault().flights().filter(|flight| state.is_stuck(flight));
-    let lost = state.vault().lost_with_deposits();
+    let (lost, releasable) = (state.vault().lost_with_deposits(), state.releasable());
     KnownState {
         status: status::status(view, caught_up, doubt.stalled_for, doubt.unconfirmed_for),
         reserves: Reserves::of(state, caught_up),
@@ -28,7 +28,7 @@ pub(crate) fn known(view: &View, doubt: &Doubt, replicas: &Replicas, waits: Wait
         ceremony: rotation::ceremony(state, state.newest_ceremony()),
         motions: rotation::motions(state),
         operators: if caught_up { members::operators(state, replicas) } else { Vec::new() },
-        held: held.take(LISTED).map(|(_, record)| funds::deposit(view, record)).collect(),
+        held: held.take(LISTED).map(|(_, record)| funds::deposit(view, &releasable, record)).collect(),
         stuck: stuck().take(LISTED).map(|flight| funds::transaction(state, flight, &lost)).collect(),
         stuck_count: stuck().count() as u64,
     }

@@ -57,7 +57,8 @@ fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
 }
 
 fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, Found)> {
-    view.index.mentions(term, after).filter_map(|(number, subject)| {
+    let releasable = view.state.releasable();
+    view.index.mentions(term, after).filter_map(move |(number, subject)| {
         let found = match subject {
             Subject::Decided(decision) if decision.request.opens().is_none() => decided(view, decision),
             Subject::Decided(_) | Subject::Transaction { .. } => {
@@ -66,6 +67,7 @@ fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, 
             }
             _ => Found::Deposit(funds::deposit(
                 view,
+                &releasable,
                 view.index.deposits(DepositList::All, number - 1).next()?.1,
             )),
         };
@@ -91,9 +93,9 @@ fn in_transaction(view: &View, txid: Txid, after: u64, size: usize) -> Vec<(u64,
     }
     let deposits =
         view.index.deposits(DepositList::In(txid), after).filter(|(_, it)| it.is_listed(None, None));
-    found.extend(
-        deposits.take(size).map(|(number, record)| (number, Found::Deposit(funds::deposit(view, record)))),
-    );
+    let releasable = view.state.releasable();
+    let show = |(number, record)| (number, Found::Deposit(funds::deposit(view, &releasable, record)));
+    found.extend(deposits.take(size).map(show));
     found.retain(|(number, _)| *number > after);
     found.sort_by_key(|(number, _)| *number);
     found

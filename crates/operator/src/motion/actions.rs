@@ -81,7 +81,8 @@ pub async fn release(
 /// dust, with which anyone could otherwise open accounts for next to nothing.
 pub fn release_all(state: &State) -> Result<Action> {
     let held = state.held_deposits().filter(|held| held.deposit.amount >= state.params().min_deposit);
-    let ready = held.filter(|held| state.is_releasable(held)).map(|held| &held.deposit);
+    let releasable = state.releasable();
+    let ready = held.filter(|held| releasable.contains(held)).map(|held| &held.deposit);
     let named = ready.filter_map(|it| Some((it.outpoint, it.account.filter(|key| key.point().is_some())?)));
     let releases: Vec<_> = named.take(MAX_RELEASES).collect();
     ensure!(!releases.is_empty(), "no held deposit with a memo can be released now, dust aside");

@@ -11,7 +11,7 @@ use follower::census::Health;
 use futures::future::join_all;
 use replica::{Clock, check_clock};
 
-use super::Standing;
+use super::{Standing, standing::not_now};
 use crate::checks::Checks;
 use crate::log::Log;
 use crate::{founding, rehearsal};
@@ -28,6 +28,7 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
     let verdict = match &standing {
         Standing::Open => Ok("it can be carried"),
         Standing::Carried => Ok("it was carried, so nothing is left to approve"),
+        Standing::Blocked(objection) => Err(anyhow!(not_now(motion, objection))),
         Standing::Void(objection) => Err(anyhow!("{objection}")),
     };
     checks.require("motion", verdict.map(Into::into));

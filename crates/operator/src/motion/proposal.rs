@@ -13,7 +13,7 @@ use client::{
     words::{date, sat},
 };
 use federation::governance::{Action, Motion};
-use federation::{Basis, Committee, Digest, State, Statement};
+use federation::{Basis, Committee, Digest, State, Statement, Term};
 use serde::{Deserialize, Serialize};
 use service::files;
 
@@ -21,6 +21,9 @@ use super::{Approval, Standing};
 use crate::card::{Summary, replica_line};
 use crate::custodian::Custodian;
 use crate::genesis::check_federation;
+
+/// Such a motion may be sound, and this command the one that reads the wrong log.
+pub(super) const OTHER_LOG: &str = ". It may still count there: if the log was cut, install the cut's file here";
 
 /// A motion, and the federation that it is for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,7 +69,7 @@ impl Proposal {
         Ok(proposal)
     }
 
-    /// Fails if it is from before an activation or a halt, or names another log than this state's, on which its approvals would count instead.
+    /// Fails if it is from before an activation, a halt or a cut, or names another log than this state's, on which its approvals would count instead.
     pub fn check_basis(&self, state: &State) -> Result<()> {
         // Its own effect may have overtaken it.
         if Standing::of(state, &self.motion) == Standing::Carried {
@@ -76,7 +79,7 @@ impl Proposal {
         let is_ours = Self::of(state, self.motion.clone()).basis == self.basis;
         ensure!(
             is_ours,
-            "the file was altered, or made on another log with the same genesis file: make a new one"
+            "the file was altered, or made on another log with the same genesis file{OTHER_LOG}"
         );
         Ok(())
     }
@@ -95,23 +98,28 @@ impl Proposal {
     }
 }
 
-/// Fails if this is a basis that the motion had before its ceremony's key was activated, or before the last halt.
+/// Fails if this is a basis that the motion had before its ceremony's key was activated, or before the last halt or cut.
 pub(super) fn check_not_overtaken(state: &State, motion: &Motion, basis: &Basis) -> Result<()> {
     let Some(ceremony) = state.ceremony(motion.ceremony) else { return Ok(()) };
     if state.basis_of_proposal(motion).as_ref() == Some(basis) {
         return Ok(());
     }
-    let stems_from = |of_votes: Option<Basis>| {
-        of_votes.is_some_and(|it| {
+    let stems_from = |of_votes: Option<Basis>, term: Term| {
+        of_votes.map(|it| it.in_term(term)).is_some_and(|it| {
             (0..=state.halts()).any(|halts| motion.basis_after(halts, it.clone()) == *basis)
         })
     };
+    let is_of = |term| stems_from(ceremony.basis_of_votes(), term) || stems_from(ceremony.basis_before_activation(), term);
     ensure!(
-        !stems_from(ceremony.basis_of_votes()),
+        !(0..state.term().0).map(Term).any(is_of),
+        "the motion is stale: it was made before the last cut, or under rules 3. Make a new one"
+    );
+    ensure!(
+        !stems_from(ceremony.basis_of_votes(), state.term()),
         "the motion is stale: it was made before the last halt. Make a new one"
     );
     ensure!(
-        !stems_from(ceremony.basis_before_activation()),
+        !stems_from(ceremony.basis_before_activation(), state.term()),
         "the motion is stale: it was made before epoch {} was activated. Make a new one",
         ceremony.epoch
     );
@@ -150,7 +158,7 @@ impl fmt::Display for Proposal {
         let halt = if action.is_about_succession() { "" } else { ", or until the next halt" };
         writeln!(
             f,
-            "Valid\tuntil {}, or until a key is activated or ceremony {} starts{halt}",
+            "Valid\tuntil {}, or until the log is cut, a key is activated or ceremony {} starts{halt}",
             date(*expires),
             *ceremony + 1
         )?;

@@ -26,6 +26,8 @@ pub struct Review {
     carried: bool,
     /// Why it has not been carried, and cannot be now.
     objection: Option<String>,
+    /// Whether it never can be.
+    void: bool,
     difference: Option<Difference>,
     /// What the log says of the volume, deposit, block or payout that it names.
     facts: Vec<String>,
@@ -67,17 +69,23 @@ impl Review {
         // What it would change is told against today's state, which already has the change.
         let (carried, change) = (standing == Standing::Carried, Some(&motion.action));
         let change = change.filter(|_| !carried);
+        let twins = state.open_motions().filter(|(its, open)| **its != id && open.motion.action == motion.action);
+        let twins = twins.map(|(twin, _)| format!("WARNING: the open motion {twin} does the same."));
         Self {
             id,
             carried,
             basis: Proposal::of(state, motion.clone()).basis,
             description: describe(motion),
             expires: motion.expires,
-            objection: if let Standing::Void(objection) = standing { Some(objection) } else { None },
+            void: matches!(standing, Standing::Void(_)),
+            objection: match standing {
+                Standing::Void(objection) | Standing::Blocked(objection) => Some(objection),
+                Standing::Open | Standing::Carried => None,
+            },
             difference: change
                 .and_then(Action::committee)
                 .map(|committee| Difference::between(today, committee)),
-            facts: change.and_then(|action| facts(state, action)).unwrap_or_default(),
+            facts: change.and_then(|action| facts(state, action)).into_iter().flatten().chain(twins).collect(),
             approvals_needed: today.threshold,
             approved_by: voters(true),
             awaited: if carried { Vec::new() } else { voters(false) },
@@ -210,9 +218,12 @@ impl fmt::Display for Review {
         }
         self.facts.iter().try_for_each(|fact| writeln!(f, "  {fact}"))?;
         match &self.objection {
-            Some(objection) => writeln!(f, "Void\t{objection}")?,
+            Some(objection) if self.void => writeln!(f, "Void\t{objection}")?,
             None if self.carried => writeln!(f, "Outcome\tcarried")?,
-            None => {
+            objection => {
+                if let Some(objection) = objection {
+                    writeln!(f, "Not now\t{objection}. If that changes, it can still be carried")?;
+                }
                 let (count, needed) = (self.approved_by.len(), self.approvals_needed);
                 writeln!(f, "Approvals\t{count} of {needed}; not yet from {}", names(&self.awaited))?;
                 writeln!(f, "Expires\t{}", date(self.expires))?;

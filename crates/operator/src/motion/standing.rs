@@ -1,5 +1,6 @@
-//! How a motion's vote stands. Every command asks here, so none takes a carried motion for a void one.
+//! How a motion's vote stands. Every command asks here, so none calls a motion void that was carried, or still can be.
 
+use client::words::date;
 use federation::governance::{Action, MAX_MOTION_LIFETIME_MS, Motion};
 use federation::{Rules, State};
 
@@ -13,7 +14,9 @@ pub enum Standing {
     Open,
     /// It has taken effect.
     Carried,
-    /// It cannot be carried now, for this reason.
+    /// It cannot be carried now, for this reason, which may pass.
+    Blocked(String),
+    /// It can never be carried, for this reason.
     Void(String),
 }
 
@@ -29,8 +32,9 @@ impl Standing {
             return Self::Carried;
         }
         let objection = match state.check_motion(motion) {
-            Err(objection) => objection.to_string(),
-            Ok(()) if state.is_closed(&id) => "the motion is stale: its vote is closed".into(),
+            Err(objection) if state.is_final(&objection) => objection.to_string(),
+            _ if state.is_closed(&id) => "the motion is stale: its vote is closed".into(),
+            Err(objection) => return Self::Blocked(objection.to_string()),
             Ok(()) => return Self::Open,
         };
         let leaves_a_trace = matches!(motion.action, Action::Rotate { .. } | Action::Amend(_));
@@ -41,4 +45,13 @@ impl Standing {
             false => objection,
         })
     }
+}
+
+/// What to tell a custodian whose motion is blocked.
+pub(super) fn not_now(motion: &Motion, objection: impl std::fmt::Display) -> String {
+    format!(
+        "{objection}. If that changes before {}, anyone can still carry this motion with its approvals. \
+         So hand them in again then, and make no second motion for the same purpose",
+        date(motion.expires)
+    )
 }

@@ -4,10 +4,11 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::words::names;
-use federation::{Digest, Event, State};
+use federation::{Digest, Event, MemberIndex, State};
 use serde::Serialize;
 
-use super::{Proposal, Review, Standing, Vote, proposal::check_not_overtaken};
+use super::proposal::{OTHER_LOG, check_not_overtaken};
+use super::{Proposal, Review, Standing, Vote, standing::not_now};
 use crate::log::Log;
 
 /// How a vote stands after a submission.
@@ -35,7 +36,7 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
     if Standing::of(log.state(), motion) == Standing::Carried {
         return Ok(Submitted::carried(log.state(), id));
     }
-    votes.iter().try_for_each(|vote| check(log.state(), vote))?;
+    votes.iter().try_for_each(|vote| check(log.state(), vote).map(drop))?;
     for vote in votes {
         if log.state().is_stale(&vote.entry) {
             continue;
@@ -64,22 +65,29 @@ pub async fn submit(log: &mut Log, votes: &[Vote]) -> Result<Submitted> {
             return Err(refusal.into());
         }
     }
-    votes.iter().try_for_each(|vote| check(log.state(), vote))?;
+    for vote in votes {
+        let seat = check(log.state(), vote)?;
+        if !log.state().is_stale(&vote.entry) {
+            let why = log.state().check_proposal(seat, motion).err().map(|it| format!(": {it}"));
+            let (custodian, why) = (vote.custodian, why.unwrap_or_default());
+            bail!(not_now(motion, format!("the log has not counted the approval of {custodian}{why}")));
+        }
+    }
     Ok(Submitted { motion: id, carried: false, approvals, awaited: Review::of(log.state(), motion).awaited })
 }
 
-/// Says why the log would ignore a vote, since the log itself would not.
-fn check(state: &State, Vote { custodian, motion, entry, .. }: &Vote) -> Result<()> {
-    if let Standing::Void(objection) = Standing::of(state, motion) {
-        check_not_overtaken(state, motion, entry.basis())?;
-        bail!("{objection}. Make a new one");
-    }
+/// Says why the log would ignore a vote, since the log itself would not. Otherwise it gives the custodian's seat.
+fn check(state: &State, Vote { custodian, motion, entry, .. }: &Vote) -> Result<MemberIndex> {
     check_not_overtaken(state, motion, entry.basis())?;
+    match Standing::of(state, motion) {
+        Standing::Void(objection) => bail!("{objection}. Make a new one"),
+        Standing::Blocked(objection) => bail!(not_now(motion, objection)),
+        Standing::Open | Standing::Carried => {}
+    }
     let is_for_this_log = Proposal::of(state, motion.clone()).basis == *entry.basis();
-    ensure!(is_for_this_log, "the motion was made on another log with the same genesis file: make a new one");
-    let may_vote = state.active().is_some_and(|active| active.committee.custodian(custodian).is_some());
-    ensure!(may_vote, "{custodian} is not a custodian of the active committee");
-    Ok(())
+    ensure!(is_for_this_log, "the motion was made on another log with the same genesis file{OTHER_LOG}");
+    let seat = state.active().and_then(|active| active.committee.custodian(custodian));
+    seat.with_context(|| format!("{custodian} is not a custodian of the active committee"))
 }
 
 impl fmt::Display for Submitted {

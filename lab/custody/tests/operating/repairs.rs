@@ -719,3 +719,24 @@ async fn custodians_disburse_from_the_reserve_once_and_never_below_its_floor() {
     founders.assert_pays().await;
     founders.alice().run("custody audit --genesis genesis.toml --ledger \"$LEDGER\"").await;
 }
+
+#[tokio::test]
+async fn a_disbursement_that_the_reserve_cannot_pay_just_now_is_not_called_void() {
+    let mut founders = Founders::found_with("--set reserve_floor=1000000").await;
+    let account = founders.account.clone();
+    let reserve = founders.alice().json("status").await["reserves"]["reserve"].as_u64().unwrap();
+    let hot = founders.operators[0].hot.set("ACCOUNT", &account).set("AMOUNT", (reserve - 1_000_000) * 2 / 3);
+    hot.step("propose-disbursement").await;
+    founders.approve(0).await;
+    founders.alice().run("mv new.motion kept; mv alice.approval kept-approval").await;
+    founders.alice().run("custody motion submit kept-approval").await;
+    founders.clear_vote();
+    assert!(founders.alice().step("propose-disbursement").await.contains("does the same"));
+    founders.vote([0, 1, 2]).await;
+
+    let shown = founders.alice().run("custody motion show kept").await;
+    assert!(shown.contains("Not now") && shown.contains("1 of 3") && !shown.contains("Void"), "{shown}");
+    for command in ["check kept", "submit kept-approval"] {
+        founders.alice().assert_fails(&format!("custody motion {command}"), "make no second motion").await;
+    }
+}
