@@ -1,6 +1,5 @@
 """Whose deposit an output is, as docs/protocol.md says."""
 
-import re
 from collections.abc import Container, Sequence
 
 FIELD = 2**256 - 2**32 - 977
@@ -27,14 +26,10 @@ def is_valid(memo: str) -> bool:
 def owners(scripts: Sequence[bytes], ours: Container[bytes]) -> dict[int, tuple[str | None, str]]:
     """For each of a transaction's outputs to us: its memo, and the reason for holding it if it has none."""
     places = [vout for vout, script in enumerate(scripts) if script in ours]
-    notes = {vout: said for vout, script in enumerate(scripts) if (said := note(script))}
-    different = set(notes.values())
+    different = {said for script in scripts if (said := note(script))}
     if different <= {MALFORMED}:
         return dict.fromkeys(places, (None, "no_memo"))
     if len(different) == 1:
         (only,) = different
         return dict.fromkeys(places, (only if is_valid(only) else None, "bad_memo"))
-    shape = "".join("m" if vout in notes else "o" for vout in sorted([*places, *notes]))
-    if not (re.fullmatch("(o+m)+", shape) and all(map(is_valid, different))):
-        return dict.fromkeys(places, (None, "ambiguous"))
-    return {vout: (next(said for place, said in notes.items() if place > vout), "ambiguous") for vout in places}
+    return dict.fromkeys(places, (None, "ambiguous"))

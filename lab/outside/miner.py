@@ -27,19 +27,21 @@ class Miner:
         return {"script": (b"\x6a" + push(b"LL" + data)).hex(), "amount": 0}
 
     def deposit(self, epoch):
-        """A plain deposit, and then one odd case."""
+        """The outputs of two transactions: a plain deposit, and one odd case."""
 
         def coin(low=30_000, high=200_000):
             script = taproot_script(bytes.fromhex(epoch["group_key"]))
             return {"script": script.hex(), "amount": self.rng.randint(low, high)}
 
-        odd = [[], [coin()], [coin(), coin(), self.memo()], [coin(), self.memo(b"\0")], [self.memo(), coin()]]
+        odd = [[coin(), self.memo(), coin(), self.memo(b"\0")], [coin()], [coin(), coin(), self.memo()]]
+        odd += [[coin(), self.memo(b"\0")], [self.memo(), coin()]]
         odd += [[coin(29_999, 30_000), self.memo()], [coin(330, 29_999), self.memo()]]
-        return [coin(), self.memo(), *self.rng.choice(odd)]
+        return [coin(), self.memo()], self.rng.choice(odd)
 
     async def pay(self, broadcast):
         epochs = self.clients.epochs if self.depositing else []
-        return [(await self.net.rpc("sim_pay", self.deposit(epoch), broadcast))["hex"] for epoch in epochs]
+        payments = [outputs for epoch in epochs for outputs in self.deposit(epoch)]
+        return [(await self.net.rpc("sim_pay", outputs, broadcast))["hex"] for outputs in payments]
 
     async def mine(self, method, *params):
         self.tip += 1

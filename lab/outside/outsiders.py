@@ -67,7 +67,8 @@ class Outsiders:
 
     async def dust(self):
         coins = [self.rng.choice([330, 546, 29_999, 30_000, self.rng.randrange(330, 30_000)]) for _ in range(300)]
-        await self.deposit([*coins[:100], self.miner.memo(), *coins[100:200], self.miner.memo(b"\0")])
+        await self.deposit([*coins[:100], self.miner.memo()])
+        await self.deposit([*coins[100:200], self.miner.memo(b"\0")])
         await self.deposit(coins[200:290])
         await self.deposit([*coins[290:295], self.miner.memo(), self.miner.memo(b"\0"), *coins[295:]])
 

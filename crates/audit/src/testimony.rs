@@ -1,12 +1,12 @@
 //! What the members have said of each ledger block, kept until an auditor's own ledger node has borne it out.
 //!
-//! The state machine takes a threshold's word for what a block pays the federation. A true word is exactly what [`scan`]
+//! The state machine takes a threshold's word for what a block pays the federation. A true word is exactly what [`scan_under`]
 //! gives, for the addresses that were watched when the block was agreed. So no rule of crediting is repeated here.
 
 use bitcoin::{Block, BlockHash};
 use federation::{
-    Digest, Event, Height, State,
-    settlement::{Watched, scan, scan_as_version_2},
+    Digest, Event, Height, RULES, Rules, State,
+    settlement::{Watched, Watchlist, scan_under},
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,23 +40,23 @@ pub struct Claim {
     contents: Contents,
 }
 
-fn digest(chunks: &[Digest]) -> Digest {
-    Digest::of("custody/audit/chunks/v2", &chunks)
-}
+/// Each way of reading memos, with the tag under which its release's audit notes a block. So a claim is true only by the
+/// rules that it was made under.
+const READINGS: [(Rules, &str); 3] =
+    [(RULES, TAG), (Rules(3), "custody/audit/chunks/v2"), (Rules(2), "custody/audit/chunks/v1")];
+const TAG: &str = "custody/audit/chunks/v3";
 
-/// What the audit of version 2 of the rules has noted. The tag tells which rule for memos a claim is judged by.
-fn digest_in_version_2(chunks: &[Digest]) -> Digest {
-    Digest::of("custody/audit/chunks/v1", &chunks)
+fn pays(block: &Block, height: Height, watched: &Watchlist, claimed: Digest) -> bool {
+    let read = |(rules, tag)| Digest::of(tag, &scan_under(rules, block, height, watched).0.chunks);
+    READINGS.into_iter().map(read).any(|digest| digest == claimed)
 }
 
 impl Claim {
     /// Whether that is true of the block with its hash. `state` is the audit's last.
     pub fn is_true_of(&self, block: &Block, state: &State) -> bool {
         let watched = state.watchlist(self.contents.watched);
-        let claimed = self.contents.chunks;
         self.parent.is_none_or(|it| it == block.header.prev_blockhash)
-            && (digest(&scan(block, self.height, &watched).0.chunks) == claimed
-                || digest_in_version_2(&scan_as_version_2(block, self.height, &watched).chunks) == claimed)
+            && pays(block, self.height, &watched, self.contents.chunks)
     }
 }
 
@@ -86,14 +86,14 @@ impl Testimony {
 
     fn add(&mut self, height: Height, hash: BlockHash, chunks: &[Digest], state: &State) {
         if height > self.base + self.blocks.len() as u64 {
-            let contents = Contents { watched: state.watched_at(height), chunks: digest(chunks) };
+            let contents = Contents { watched: state.watched_at(height), chunks: Digest::of(TAG, &chunks) };
             self.blocks.push((hash, Some(contents)));
         }
     }
 
     fn rewind(&mut self, height: Height, settled: Height) {
         // An empty block has classified nothing, so whatever it left out is judged if it is mined again.
-        let empty = [digest(&[]), digest_in_version_2(&[])];
+        let empty = READINGS.map(|(_, tag)| Digest::of(tag, &Vec::<Digest>::new()));
         let lost =
             self.on_branch(settled).filter(|it| it.height > height && !empty.contains(&it.contents.chunks));
         let lost: Vec<_> = lost.map(|claim| Claim { is_rewound: true, ..claim }).collect();
@@ -127,5 +127,40 @@ impl Testimony {
             true => self.rewound.retain(|it| it != claim),
             false => self.blocks[claim.height.since(self.base) as usize - 1].1 = None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{Amount, Network, OutPoint, TxOut, constants::genesis_block};
+    use federation::{
+        Key, KeyId,
+        settlement::{Chunk, Flaw, Memo, Output},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_batch_is_judged_by_the_rules_that_it_was_reported_under() {
+        let (ours, memos) = (Key([1; 32]), [0xa1, 0xb0].map(|it| Memo::Account(Key([it; 32]))));
+        let (mut block, value) = (genesis_block(Network::Regtest), Amount::ONE_BTC);
+        let scripts = memos.iter().flat_map(|memo| [ours.script(), memo.script()]);
+        block.txdata[0].output = scripts.map(|script_pubkey| TxOut { value, script_pubkey }).collect();
+        block.txdata[0].input[0].previous_output.vout = 0;
+        let is_true = |version: u8, flaw: Flaw| {
+            let output = |(vout, memo)| Output {
+                outpoint: OutPoint::new(block.txdata[0].compute_txid(), vout),
+                amount: value,
+                key: KeyId(0),
+                memo: (flaw == Flaw::None).then_some(memo),
+                flaw,
+            };
+            let chunk =
+                Chunk { height: Height(1), outputs: [0, 2].into_iter().zip(memos).map(output).collect() };
+            let claimed = Digest::of(&format!("custody/audit/chunks/v{version}"), &vec![chunk.digest()]);
+            pays(&block, Height(1), &Watchlist { keys: vec![ours], addresses: 0 }, claimed)
+        };
+        assert_eq!([1, 2, 3].map(|version| is_true(version, Flaw::None)), [true, true, false]);
+        assert_eq!([1, 2, 3].map(|version| is_true(version, Flaw::Ambiguous)), [false, false, true]);
     }
 }

@@ -168,7 +168,9 @@ impl State {
             Objection::Amendment(BadAmendment::Stale(volume)) => *volume <= self.volume().number,
             // What could lift these would also make the motion stale.
             Objection::Amendment(_) | Objection::NoCeremony => true,
-            Objection::Expired | Objection::Committee(_) | Objection::ReleaseCount | Objection::NoKey(_) => true,
+            Objection::Expired | Objection::Committee(_) | Objection::ReleaseCount | Objection::NoKey(_) => {
+                true
+            }
             _ => false,
         }
     }

@@ -76,7 +76,7 @@ pub enum HoldReason {
     Dust,
     /// A miner paid it in a coinbase.
     Coinbase,
-    /// Its transaction has different memos, and their order leaves open which output is whose.
+    /// Its transaction has different memos, which leaves open which output is whose.
     Ambiguous,
     /// Its memo names an account that is no public key.
     BadMemo,

@@ -4,7 +4,7 @@
 use bitcoin::{Script, ScriptBuf, Transaction, script::Instruction};
 use serde::{Deserialize, Serialize};
 
-use crate::{AddressNumber, Key};
+use crate::{AddressNumber, Key, Rules};
 
 /// Whom a deposit is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +57,7 @@ pub enum Flaw {
     None,
     /// It is a coinbase.
     Coinbase,
-    /// It has different memos, and is no well-formed batch.
+    /// It has different memos.
     Ambiguous,
     /// Its only memo names an account that is no public key, from which nobody could withdraw.
     BadMemo,
@@ -70,7 +70,7 @@ pub(super) type Owner = (Option<Memo>, Flaw);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Note {
     Memo(Memo),
-    /// It begins as a memo does, and is none. Skipping it would give its deposit to the next memo's account.
+    /// It begins as a memo does, and is none. Skipping it would give its deposit to another memo's account.
     Malformed,
 }
 
@@ -91,28 +91,40 @@ impl Note {
     }
 }
 
-/// The owners of `ours`, which are the places of a transaction's outputs to address 0 of our keys, in order.
-pub(super) fn owners(tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
-    let notes = tx.output.iter().enumerate();
-    let notes: Vec<_> = notes.filter_map(|(vout, it)| Some((vout, Note::read(&it.script_pubkey)?))).collect();
-    let all = |owner| vec![owner; ours.len()];
+/// A transaction's notes, each with its place.
+fn notes(tx: &Transaction) -> Vec<(usize, Note)> {
+    let outputs = tx.output.iter().enumerate();
+    outputs.filter_map(|(vout, it)| Some((vout, Note::read(&it.script_pubkey)?))).collect()
+}
+
+/// The owner of all a transaction's outputs to address 0 of our keys. Wallets reorder outputs, so no place counts.
+fn owner(tx: &Transaction) -> Owner {
+    let notes = notes(tx);
     match notes.first() {
-        Some((_, first)) if notes.iter().any(|(_, note)| note != first) => {
-            batch(&notes, ours).unwrap_or_else(|| all((None, Flaw::Ambiguous)))
-        }
-        // Wallets sort outputs, so an only memo counts wherever it stands.
+        Some((_, first)) if notes.iter().any(|(_, note)| note != first) => (None, Flaw::Ambiguous),
         Some((_, only @ Note::Memo(_))) => {
-            all(only.valid().map_or((None, Flaw::BadMemo), |memo| (Some(memo), Flaw::None)))
+            only.valid().map_or((None, Flaw::BadMemo), |memo| (Some(memo), Flaw::None))
         }
-        Some((_, Note::Malformed)) | None => all((None, Flaw::None)),
+        Some((_, Note::Malformed)) | None => (None, Flaw::None),
     }
 }
 
-/// A well-formed batch is a series of runs: one or more of our outputs, and then their valid memo.
-fn batch(notes: &[(usize, Note)], ours: &[usize]) -> Option<Vec<Owner>> {
+/// The owners that these rules give to `ours`, which are the places of those outputs, in order. Earlier rules went by the
+/// order, and an audit must judge their blocks so.
+pub(super) fn owners_under(rules: Rules, tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
+    let by_order = match rules {
+        Rules(2) => Some(owners_in_version_2(tx, ours)),
+        Rules(3) => batch_in_version_3(tx, ours),
+        _ => None,
+    };
+    by_order.unwrap_or_else(|| vec![owner(tx); ours.len()])
+}
+
+/// Version 3 also took a series of runs: one or more of our outputs, and then their valid memo.
+fn batch_in_version_3(tx: &Transaction, ours: &[usize]) -> Option<Vec<Owner>> {
     let mut owners = Vec::with_capacity(ours.len());
-    for (place, note) in notes {
-        let end = ours.partition_point(|vout| vout < place);
+    for (place, note) in notes(tx) {
+        let end = ours.partition_point(|vout| *vout < place);
         if end == owners.len() {
             return None;
         }
@@ -122,7 +134,7 @@ fn batch(notes: &[(usize, Note)], ours: &[usize]) -> Option<Vec<Owner>> {
 }
 
 /// Version 2 took a transaction's only memo, or else the first one after the output.
-pub(super) fn owners_in_version_2(tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
+fn owners_in_version_2(tx: &Transaction, ours: &[usize]) -> Vec<Owner> {
     let memos = tx.output.iter().enumerate();
     let memos: Vec<_> =
         memos.filter_map(|(vout, it)| Some((vout, Memo::parse(&it.script_pubkey)?))).collect();

@@ -38,8 +38,7 @@ impl State {
         let kept = settlement.recent.iter().take_while(|block| block.height <= height).count();
         let lost = settlement.recent.split_off(kept);
         settlement.height = height;
-        settlement.agreed.clear();
-        settlement.chunks.clear();
+        settlement.forget_agreed_blocks();
         settlement.standing = Standing::Rewound;
         settlement.resumed_at = self.position;
         // Votes from before the rewind may be for the lost branch.

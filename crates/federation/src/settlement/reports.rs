@@ -166,9 +166,11 @@ impl State {
 
     /// The summary at this height that a threshold of members votes for.
     pub(super) fn agreed_summary_at(&self, committee: &Committee, height: Height) -> Option<Summary> {
-        let watched = self.watched();
+        // Other rules may read a block otherwise, and anyone can hand in a report that was signed under them.
+        let is_current =
+            |it: &Report| it.watched == self.watched() && self.volume_at(it.position).rules == self.rules;
         let mut votes: BTreeMap<&Summary, usize> = BTreeMap::new();
-        for (_, report) in self.reports_since_activation(committee).filter(|(_, it)| it.watched == watched) {
+        for (_, report) in self.reports_since_activation(committee).filter(|(_, it)| is_current(it)) {
             if let Some(summary) = report.blocks.iter().find(|summary| summary.height == height) {
                 *votes.entry(summary).or_default() += 1;
             }

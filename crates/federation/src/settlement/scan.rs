@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bitcoin::{Amount, Block, BlockHash, OutPoint, Script, Transaction};
 use serde::{Deserialize, Serialize};
 
-use super::memo::{self, Flaw, Memo, Owner};
-use crate::{AddressNumber, Digest, Height, Key, KeyId};
+use super::memo::{self, Flaw, Memo};
+use crate::{AddressNumber, Digest, Height, Key, KeyId, RULES, Rules};
 
 /// A chunk is then at most 19 kB, which hardly delays the payouts in the log block that carries it.
 pub const OUTPUTS_PER_CHUNK: usize = 250;
@@ -91,23 +91,16 @@ pub struct Watchlist {
 
 /// Finds every output to a watched address. With millions of those it can take seconds, above all a process's first time.
 pub fn scan(block: &Block, height: Height, watched: &Watchlist) -> (Summary, Vec<Chunk>) {
-    scan_with(block, height, watched, memo::owners)
+    scan_under(RULES, block, height, watched)
 }
-
-/// The same, by the rule for memos that version 2 had. An audit needs it for the blocks that settled then.
-pub fn scan_as_version_2(block: &Block, height: Height, watched: &Watchlist) -> Summary {
-    scan_with(block, height, watched, memo::owners_in_version_2).0
-}
-
-/// Gives the owners of these outputs of a transaction, which are in order.
-type Reading = fn(&Transaction, &[usize]) -> Vec<Owner>;
 
 /// Our addresses, by their output keys.
 type Addresses = BTreeMap<Key, (KeyId, AddressNumber)>;
 
-fn scan_with(block: &Block, height: Height, watched: &Watchlist, reading: Reading) -> (Summary, Vec<Chunk>) {
+/// Like [`scan`], but as these rules read memos. An audit needs it for the blocks that settled under earlier ones.
+pub fn scan_under(rules: Rules, block: &Block, height: Height, watched: &Watchlist) -> (Summary, Vec<Chunk>) {
     let addresses = addresses_in(block, watched);
-    let mut outputs = block.txdata.iter().flat_map(|tx| scan_transaction(tx, &addresses, reading)).peekable();
+    let mut outputs = block.txdata.iter().flat_map(|tx| scan_transaction(tx, &addresses, rules)).peekable();
     let mut chunks = Vec::new();
     while outputs.peek().is_some() {
         chunks.push(Chunk { height, outputs: outputs.by_ref().take(OUTPUTS_PER_CHUNK).collect() });
@@ -136,7 +129,7 @@ fn addresses_in(block: &Block, watched: &Watchlist) -> Addresses {
     addresses
 }
 
-fn scan_transaction(tx: &Transaction, addresses: &Addresses, reading: Reading) -> Vec<Output> {
+fn scan_transaction(tx: &Transaction, addresses: &Addresses, rules: Rules) -> Vec<Output> {
     let address_at = |vout: usize| addresses.get(&output_key(&tx.output[vout].script_pubkey)?).copied();
     let ours: Vec<_> = (0..tx.output.len()).filter_map(|vout| Some((vout, address_at(vout)?))).collect();
     if ours.is_empty() {
@@ -144,7 +137,7 @@ fn scan_transaction(tx: &Transaction, addresses: &Addresses, reading: Reading) -
     }
     // Memos say nothing of a numbered address, whatever else its transaction carries.
     let unnumbered: Vec<_> = ours.iter().filter(|(_, (_, number))| number.0 == 0).map(|it| it.0).collect();
-    let (txid, mut owners) = (tx.compute_txid(), reading(tx, &unnumbered).into_iter());
+    let (txid, mut owners) = (tx.compute_txid(), memo::owners_under(rules, tx, &unnumbered).into_iter());
     let output = |(vout, (key, number)): (usize, (KeyId, AddressNumber))| {
         let (memo, flaw) = match number.0 {
             0 => owners.next().expect("each has an owner"),

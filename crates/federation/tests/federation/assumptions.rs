@@ -121,7 +121,8 @@ fn no_report_of_a_threshold_of_liars_stops_the_state_machine() {
                 }
                 7 if active < 2 => world.rotate(0..4),
                 8 => {
-                    let held = world.state.held_deposits().find(|held| world.state.releasable().contains(held));
+                    let held =
+                        world.state.held_deposits().find(|held| world.state.releasable().contains(held));
                     if let Some(deposit) = held.map(|held| held.deposit.outpoint) {
                         world.vote(Action::Release(vec![(deposit, world.account())]));
                     }

@@ -353,7 +353,10 @@ fn deposits_to_a_forfeited_key_are_held_and_lost_and_neither_assets_nor_debts() 
     );
     assert!(world.share_of(0, 0).is_none());
     for held in [first, second].map(|deposit| world.state.held_deposit(&deposit).unwrap()) {
-        assert!(world.state.is_lost_deposit(&held.deposit, held.reason) && !world.state.releasable().contains(held));
+        assert!(
+            world.state.is_lost_deposit(&held.deposit, held.reason)
+                && !world.state.releasable().contains(held)
+        );
     }
 }
 
@@ -388,5 +391,7 @@ fn a_cancelled_move_that_is_mined_after_all_is_held_and_counted_once() {
     world.advance(20);
     let (after, arrived) = (world.state.books(), sats(BTC) - planned.cost());
     assert_eq!((after.balances, after.held.amount), (before.balances, arrived));
-    assert!(!world.state.releasable().contains(world.state.held_deposit(&late).unwrap()) && world.state.recount());
+    assert!(
+        !world.state.releasable().contains(world.state.held_deposit(&late).unwrap()) && world.state.recount()
+    );
 }

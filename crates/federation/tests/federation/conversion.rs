@@ -3,8 +3,8 @@
 
 use bitcoin::{Amount, Network, consensus};
 use federation::{
-    Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, accounts::Accounts, deposits::HoldReason,
-    governance::Action, page::Page, state::BadSnapshot,
+    Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, Statement, accounts::Accounts,
+    deposits::HoldReason, governance::Action, page::Page, state::BadSnapshot,
 };
 
 use crate::world::World;
@@ -128,6 +128,32 @@ fn a_block_that_was_only_agreed_is_read_by_the_new_rule_for_memos() {
     world.vote(Action::Release(held));
     assert_eq!(world.state.held_deposits().count(), 0, "the late one's move has settled");
     hand_over(world);
+}
+
+/// The members' last reports still vote for the old reading, and one new report has them counted again.
+#[test]
+fn a_batch_that_has_settled_stays_credited_and_one_that_was_only_agreed_is_held() {
+    let mut world = take_over("only-agreed");
+    let credits = |world: &World| [ALICE, BOB].map(|account| world.balance(account));
+    let (before, settled) = (credits(&world), world.state.settled_height());
+    world.step();
+    world.say(0, Statement::Report(world.honest_report()));
+    world.step();
+    assert_eq!(world.state.agreed_height(), settled);
+    world.advance(2);
+    let ambiguous = world.state.held_deposits().filter(|held| held.reason == HoldReason::Ambiguous);
+    assert_eq!((ambiguous.count(), credits(&world)), (2, before));
+    assert!(!before.contains(&0));
+    hand_over(world);
+}
+
+#[test]
+fn an_open_motion_keeps_its_approvals() {
+    let mut world = take_over("open-motion");
+    let id = *world.state.open_motions().next().unwrap().0;
+    world.custodian_says(3, Statement::Approve(id));
+    world.step();
+    assert!(world.state.is_carried(&id));
 }
 
 #[test]

@@ -46,27 +46,21 @@ fn settle(world: &mut World, outputs: &str) -> (u64, u64, Vec<HoldReason>) {
 }
 
 #[test]
-fn a_shuffled_batch_is_held_unless_it_is_a_well_formed_one() {
+fn different_memos_are_held_in_every_order() {
     let mut world = World::small();
     let orders = (0..4usize.pow(4)).map(|it| [0, 2, 4, 6].map(|shift| ['1', 'a', '2', 'b'][it >> shift & 3]));
     let orders: Vec<String> =
         orders.map(String::from_iter).filter(|order| "1a2b".chars().all(|it| order.contains(it))).collect();
     assert_eq!(orders.len(), 24);
     for order in orders {
-        let due = match &order[..] {
-            "1a2b" | "2b1a" => (100_000, 200_000, vec![]),
-            // No rule can tell these from a batch that was meant so.
-            "2a1b" | "1b2a" => (200_000, 100_000, vec![]),
-            _ => (0, 0, vec![HoldReason::Ambiguous; 2]),
-        };
-        assert_eq!(settle(&mut world, &order), due, "{order}");
+        assert_eq!(settle(&mut world, &order), (0, 0, vec![HoldReason::Ambiguous; 2]), "{order}");
     }
 }
 
 #[test]
 fn a_bad_memo_in_a_batch_gives_nobody_the_output_before_it() {
     let mut world = World::small();
-    for outputs in ["1x2b", "1s2b", "1c2b", "1l2b", "1a2x", "1a2s", "s12b", "1aa2b", "1ab2", "12ar"] {
+    for outputs in ["1x2b", "1s2b", "1c2b", "1l2b", "1a2x", "1a2s", "s12b", "1aa2b", "1ab2", "12ar", "1r2b"] {
         assert_eq!(settle(&mut world, outputs), (0, 0, vec![HoldReason::Ambiguous; 2]), "{outputs}");
     }
 }
@@ -77,8 +71,6 @@ fn other_data_and_a_repeated_memo_leave_no_doubt() {
     for outputs in ["a1a2", "12aa", "-1a-2", "12=a"] {
         assert_eq!(settle(&mut world, outputs), (300_000, 0, vec![]), "{outputs}");
     }
-    assert_eq!(settle(&mut world, "1-a-2b-"), (100_000, 200_000, vec![]));
-    assert_eq!(settle(&mut world, "1r2b"), (0, 200_000, vec![]));
     assert_eq!(settle(&mut world, "1s"), (0, 0, vec![HoldReason::NoMemo]));
 }
 

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use bitcoin::{Address, Amount, Txid};
 use client::api::*;
-use federation::{FeeRate, Key, Purpose, Sequence, State, releasable::Releasable, vault::Flight, withdrawals::Refusal};
+use federation::{
+    FeeRate, Key, Purpose, Sequence, State, releasable::Releasable, vault::Flight, withdrawals::Refusal,
+};
 
 use crate::{
     index::{Decision, DepositRecord, Outcome, PartRecord},
@@ -103,7 +105,11 @@ fn parts(view: &View, sequence: Sequence, amount: Amount) -> Vec<WithdrawalPart>
 }
 
 /// All deposits of one answer share `releasable`.
-pub(crate) fn deposit(view: &View, releasable: &Releasable, DepositRecord { deposit, held, release }: DepositRecord) -> Deposit {
+pub(crate) fn deposit(
+    view: &View,
+    releasable: &Releasable,
+    DepositRecord { deposit, held, release }: DepositRecord,
+) -> Deposit {
     let (state, txid) = (&view.state, deposit.outpoint.txid);
     let height = view.index.last_height(&txid, deposit.height);
     Deposit {

@@ -23,7 +23,8 @@ use crate::custodian::Custodian;
 use crate::genesis::check_federation;
 
 /// Such a motion may be sound, and this command the one that reads the wrong log.
-pub(super) const OTHER_LOG: &str = ". It may still count there: if the log was cut, install the cut's file here";
+pub(super) const OTHER_LOG: &str =
+    ". It may still count there: if the log was cut, install the cut's file here";
 
 /// A motion, and the federation that it is for.
 #[derive(Clone, Serialize, Deserialize)]
@@ -109,7 +110,9 @@ pub(super) fn check_not_overtaken(state: &State, motion: &Motion, basis: &Basis)
             (0..=state.halts()).any(|halts| motion.basis_after(halts, it.clone()) == *basis)
         })
     };
-    let is_of = |term| stems_from(ceremony.basis_of_votes(), term) || stems_from(ceremony.basis_before_activation(), term);
+    let is_of = |term| {
+        stems_from(ceremony.basis_of_votes(), term) || stems_from(ceremony.basis_before_activation(), term)
+    };
     ensure!(
         !(0..state.term().0).map(Term).any(is_of),
         "the motion is stale: it was made before the last cut, or under rules 3. Make a new one"

@@ -69,7 +69,8 @@ impl Review {
         // What it would change is told against today's state, which already has the change.
         let (carried, change) = (standing == Standing::Carried, Some(&motion.action));
         let change = change.filter(|_| !carried);
-        let twins = state.open_motions().filter(|(its, open)| **its != id && open.motion.action == motion.action);
+        let twins =
+            state.open_motions().filter(|(its, open)| **its != id && open.motion.action == motion.action);
         let twins = twins.map(|(twin, _)| format!("WARNING: the open motion {twin} does the same."));
         Self {
             id,
@@ -85,7 +86,12 @@ impl Review {
             difference: change
                 .and_then(Action::committee)
                 .map(|committee| Difference::between(today, committee)),
-            facts: change.and_then(|action| facts(state, action)).into_iter().flatten().chain(twins).collect(),
+            facts: change
+                .and_then(|action| facts(state, action))
+                .into_iter()
+                .flatten()
+                .chain(twins)
+                .collect(),
             approvals_needed: today.threshold,
             approved_by: voters(true),
             awaited: if carried { Vec::new() } else { voters(false) },

@@ -349,8 +349,9 @@ async fn numbered_addresses_pass_the_checker_and_the_audit_and_each_lie_about_th
 
     let to_old = |number| TxOut { value: Amount::ONE_BTC, script_pubkey: key_at(&old, number).script() };
     let late = OutPoint::new(devnet.ledger().pay(&[1, -1].map(to_old), true).await?.compute_txid(), 0);
-    let is_moved =
-        |state: &federation::State| state.held_deposit(&late).is_some_and(|it| state.releasable().contains(it));
+    let is_moved = |state: &federation::State| {
+        state.held_deposit(&late).is_some_and(|it| state.releasable().contains(it))
+    };
     recorder.wait_for("the late deposit to be moved", is_moved).await?;
     assert_each_is_caught(&recorder.finish().await?, LIES_ABOUT_ADDRESSES);
 

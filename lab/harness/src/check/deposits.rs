@@ -389,35 +389,25 @@ fn fate(
 
 /// The fate that the transaction's memos give each of its watched outputs.
 fn owners(transaction: &Transaction, is_watched: impl Fn(usize) -> bool) -> Vec<(usize, Fate)> {
-    let (mut runs, mut open) = (Vec::new(), Vec::new());
+    let (mut memos, mut ours) = (Vec::new(), Vec::new());
     for (vout, output) in transaction.output.iter().enumerate() {
         let bytes = output.script_pubkey.as_bytes();
         let is_meant = bytes.first() == Some(&0x6a)
             && (if bytes.len() == 79 { 3 } else { 1 }..=3).any(|at| bytes.get(at..at + 2) == Some(b"LL"));
         match memo(output).or(is_meant.then_some(Fate::Held(HoldReason::NoMemo))) {
-            Some(memo) => runs.push((std::mem::take(&mut open), memo)),
-            None if is_watched(vout) => open.push(vout),
+            Some(memo) => memos.push(memo),
+            None if is_watched(vout) => ours.push(vout),
             None => {}
         }
     }
-    let checked = |memo| match memo {
-        Fate::Credited(account) if account.point().is_none() => Fate::Held(HoldReason::BadMemo),
-        memo => memo,
-    };
-    let is_batch =
-        |(run, memo): &(Vec<usize>, Fate)| !run.is_empty() && !matches!(checked(*memo), Fate::Held(_));
-    let common = match runs.first() {
-        None => Fate::Held(HoldReason::NoMemo),
-        Some((_, first)) if runs.iter().all(|(_, memo)| memo == first) => checked(*first),
-        _ if open.is_empty() && runs.iter().all(is_batch) => {
-            return runs
-                .into_iter()
-                .flat_map(|(run, memo)| run.into_iter().map(move |vout| (vout, memo)))
-                .collect();
-        }
+    memos.dedup();
+    let common = match memos[..] {
+        [] => Fate::Held(HoldReason::NoMemo),
+        [Fate::Credited(account)] if account.point().is_none() => Fate::Held(HoldReason::BadMemo),
+        [only] => only,
         _ => Fate::Held(HoldReason::Ambiguous),
     };
-    runs.into_iter().flat_map(|(run, _)| run).chain(open).map(|vout| (vout, common)).collect()
+    ours.into_iter().map(|vout| (vout, common)).collect()
 }
 
 fn memo(output: &TxOut) -> Option<Fate> {

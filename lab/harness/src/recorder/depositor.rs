@@ -47,7 +47,7 @@ impl Depositor {
                     return self.open_and_pay(&openers.secret(0), account, amount, stale, habits).await;
                 }
                 // The checker reads deposits off the chain, so one that fails here is simply not one.
-                let _ledger_is_down = self.deposit(&self.address(stale), &[account], amount).await;
+                let _ledger_is_down = self.deposit(&self.address(stale), account, amount, 1).await;
             }
         }
     }
@@ -95,12 +95,17 @@ impl Depositor {
         last
     }
 
-    /// One transaction, with a deposit for each account. Returns the first.
-    pub(super) async fn deposit(&self, key: &Key, accounts: &[Key], amount: Amount) -> Result<OutPoint> {
+    /// One transaction, with this many deposits, each followed by its memo. Returns the first.
+    pub(super) async fn deposit(
+        &self,
+        key: &Key,
+        account: Key,
+        amount: Amount,
+        count: usize,
+    ) -> Result<OutPoint> {
         let payment = TxOut { value: amount, script_pubkey: key.script() };
-        let memo = |account| TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
-        let outputs: Vec<TxOut> =
-            accounts.iter().flat_map(|account| [payment.clone(), memo(*account)]).collect();
+        let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
+        let outputs = vec![[payment, memo]; count].concat();
         Ok(OutPoint::new(self.ledger.pay(&outputs, true).await?.compute_txid(), 0))
     }
 

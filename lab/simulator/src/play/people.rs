@@ -165,8 +165,10 @@ impl World {
         if self.scenario.operators_leave {
             self.dismiss_operators(&state);
         }
-        if let Some(held) =
-            state.held_deposits().find(|held| state.releasable().contains(held)).filter(|_| self.rng.gen_ratio(1, 20))
+        if let Some(held) = state
+            .held_deposits()
+            .find(|held| state.releasable().contains(held))
+            .filter(|_| self.rng.gen_ratio(1, 20))
         {
             let account = self.people.depositors.account(0);
             self.vote(&state, Action::Release(vec![(held.deposit.outpoint, account)]));
