@@ -76,7 +76,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 46 | [Acting on what is confirmed](46-acting-on-what-is-confirmed.md) | Both committees confirm until the old one has reported the activation, and a member signs early only where its signature confirms the block. | Yes |
 | 55 | [The cut](55-the-cut.md) | The cut block is named by what custodians sign, no count of members spans two terms, and the operator with the highest anchor makes the draft. | Yes |
 | 56 | [The cut in a node](56-the-cut-in-a-node.md) | Each reader makes the cut block from a file that also holds the blocks before it, and a node takes it by starting anew. | Yes |
-| 57 | [The plain restart](57-the-plain-restart.md) | A starting replica asks the members how far the log went, and waits for the last replica only if their folders and its own are empty or copies. | Yes |
+| 57 | [The plain restart](57-the-plain-restart.md) | A starting replica asks the members how far the log went, and waits for the last replica only if their folders and its own are empty or copies. | The poll does. Entry 98 replaces the rest |
+| 98 | [Silence is no answer](98-silence-is-no-answer.md) | Unless enough members have caught up, a starting replica waits for every node that its operator has not waived. | Yes |
 
 ## Disks and growth
 

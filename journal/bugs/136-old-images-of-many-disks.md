@@ -1,14 +1,15 @@
-# 136. Old images of many disks lose confirmed blocks
+# 136. Old images of many disks lost confirmed blocks
 
-**Status:** in the threat model
+**Status:** fixed
 
-**Found by:** reading the check of promises, while building [the plain restart](../57-the-plain-restart.md).
+**Found by:** reading the check of promises, while building [the plain restart](../57-the-plain-restart.md). An outside tester then showed it on real processes.
 
-**How it shows.** 2t − n signers and more than f replicas return with old disks, while every holder of the later blocks is out of reach. If the signers came from images of whole disks, their seals are intact, and the log goes on from the older block.
-Rules 2 waited for the last replica here.
+**How it showed.** 2t − n signers and more than f replicas returned with old disks, while every holder of the later blocks was out of reach. The log went on from the older block. An acknowledged withdrawal read 404, its sequence was given again, and a coin was signed for twice.
 
-**Why it stays.** The nodes have the same disks, and get the same messages, as after a power cut at the moment of the images, from which one replica does not return. The log must go on then.
-It takes more faulty members than [one history](../../SECURITY.md#one-history) allows, and the design named this cost. The cases that do not look like a power cut were [187](187-images-of-replicas-beside-emptied-signers.md) and [188](188-a-restore-in-place-kept-the-seal.md).
-One is left: more than f replicas with *empty* folders could tell each other so, and wait for the last. But they could then never go on without it beside signers that have only restarted.
+**Cause.** A starting replica did without silent nodes if the signers' seals were intact, and an image of a whole disk keeps its seal. We had called this the price of resuming after a power cut with one replica missing, which looks the same. That was the wrong thing to pay with.
 
-**Test.** `known_bug_136_…` in `bulletin/tests/bulletin/restarts.rs`. The two tests before it show that copied and emptied folders are survived.
+**Fix.** [Silence is never a no](../98-silence-is-no-answer.md). Unless more than n − t members have caught up, a replica waits for every member and replica that its operator has not waived.
+
+**Test.** `old_disks_wait_for_the_last_replica_if_the_members_come_from_images`, which was an expected failure.
+
+**Cost.** After a power cut, one missing node holds everyone up until it is waived. A block that only waived nodes hold can still be lost.

@@ -9,3 +9,5 @@
 **Fix.** Only the members' seals count, and replicas have none.
 
 **Test.** `images_of_replicas_wait_for_the_last_one_if_the_members_disks_are_empty`.
+
+**Since then.** The seals are gone, and with them all that they missed: [a start takes no silence for a no](../98-silence-is-no-answer.md).

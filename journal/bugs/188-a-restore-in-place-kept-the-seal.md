@@ -8,4 +8,6 @@
 
 **Fix.** The seal also goes by times of change, which no program can set. It is checked before the first write, and removed if it is broken. It still misses records that have rotted or were deleted by hand, and a restore that skips equal files and leaves the folders' times new.
 
-**Test.** `a_backup_that_is_written_over_the_folder_breaks_the_seal`.
+**Test.** `old_disks_wait_for_the_last_replica_if_the_members_disks_are_old_too`.
+
+**Since then.** The seals are gone, and with them all that they missed: [a start takes no silence for a no](../98-silence-is-no-answer.md).

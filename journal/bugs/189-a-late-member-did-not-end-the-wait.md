@@ -8,4 +8,6 @@
 
 **Fix.** It goes on polling while it waits.
 
-**Test.** `a_late_member_ends_the_wait_for_a_dead_replica`.
+**Test.** `a_late_member_is_awaited_beside_a_dead_replica`.
+
+**Since then.** The seals are gone, and with them all that they missed: [a start takes no silence for a no](../98-silence-is-no-answer.md).

@@ -14,3 +14,5 @@ That is no freak. The engine writes a block and its certificate to two files, al
 **Test.** `a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets_them_from_a_signer` hangs with the first fix alone.
 
 **Left, by reading.** A replica's own reader appends a block and then its certified child, and a flush can fall between the two. The first fix covers that, unless the power cut catches every running replica so.
+
+We did not patch that a third time: to flush only up to a certified record can deadlock, once the engine or the log's memory is full. A start now [waits for the replica that has the certificate](../98-silence-is-no-answer.md). If that one is lost, the runbook has another emptied, which the signers fill again. That remedy is from reading, since nobody has shown the fault: an outside tester's search found nothing in 16 power cuts, and in 18 under the new rule.

@@ -1,15 +1,15 @@
-# 288. Replicas that have all lost their disks found a rival log
+# 288. Replicas that had all lost their disks founded a rival log
 
-**Status:** fixed while any node that follows the log runs, and open otherwise
+**Status:** fixed
 
-**Found by:** a review.
+**Found by:** a review. An outside tester showed what the first fix left.
 
-**How it showed.** To lose every disk looks like a founding, which goes ahead after 10 s unless someone shows a block of the first volume. Signers keep two volumes. So from the third on, the replicas began a rival log although all signers ran.
-Nothing of it was confirmed, and the replicas had to be emptied again.
+**How it showed.** To lose every disk looks like a founding, which went ahead after 10 s unless someone showed a block of the first volume. Nothing of the rival log was confirmed, and there was no service until the replicas were emptied again.
 
-**Fix.** Once a client has asked for a volume that a replica does not know, that replica founds no log without a threshold of the founding signers. Anyone who reaches the client port can cause that, but the first key needs those signers anyway.
+**First fix.** A replica founded no log alone once a client had asked for a volume that it did not know. That did nothing if the replicas started 10 s before all other nodes.
 
-**Left.** If no signer or gateway reaches the replicas in those 10 s, nothing tells them of the past. So start the signers first. Making every founding wait for its signers would close this, but operators who follow the released
-steps start the log first, and use it to see who is missing.
+**Fix.** A founding is [a start like any other](../98-silence-is-no-answer.md), and waits for its signers. We had kept the exception so that the log could show who is missing, but the replicas say that themselves.
 
-**Tests.** `a_member_that_asks_for_a_later_volume_shows_that_this_is_no_founding`, `a_stranger_who_asks_for_another_volume_stops_no_founding_that_the_members_attend`, and `known_bug_288_…`.
+**Test.** `replicas_that_have_all_lost_their_disks_wait_though_no_other_node_runs`, which was an expected failure.
+
+**Cost.** A founding that lacks a signer takes a waiver.

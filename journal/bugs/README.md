@@ -137,9 +137,9 @@ The costs here are summaries, and most have not been measured.
 | 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | fixed | Without estimates, the rate stays at the highest floor, and each rise restarts the wait of the alert. |
 | 130 | [A devnet took a node that starts anew for dead](130-a-node-that-starts-anew-is-taken-for-dead.md) | fixed | None to the system. |
 | 133 | [A signer never fetched a rotten record again](133-rotten-records.md) | fixed | A signer reads its records in the background, at 8 MB/s. |
-| 136 | [Old images of many disks lose confirmed blocks](136-old-images-of-many-disks.md) | in the threat model | It is the price of going on without the last replica. |
-| 187 | [Old images of replicas went on beside emptied signers](187-images-of-replicas-beside-emptied-signers.md) | fixed | A power cut that costs 2t − n signers their folders needs every replica, as under rules 2. |
-| 188 | [A restore in place kept a signer's seal intact](188-a-restore-in-place-kept-the-seal.md) | fixed | `chown -R` on a stopped signer's records breaks its seal too. |
+| 136 | [Old images of many disks lost confirmed blocks](136-old-images-of-many-disks.md) | fixed | Once most signers have restarted and the log stands still, one missing node holds everyone up until it is waived. |
+| 187 | [Old images of replicas went on beside emptied signers](187-images-of-replicas-beside-emptied-signers.md) | fixed | As for bug 136. |
+| 188 | [A restore in place kept a signer's seal intact](188-a-restore-in-place-kept-the-seal.md) | fixed | As for bug 136. |
 | 189 | [A late member did not end the wait for a dead replica](189-a-late-member-did-not-end-the-wait.md) | fixed | None. |
 | 205 | [`status` failed while the log stood still](205-no-status-while-the-log-stood-still.md) | fixed | None. |
 | 206 | [A cut took its blocks from one signer](206-a-cut-takes-its-blocks-from-one-signer.md) | fixed | Each member's check adds the blocks that it holds. |
@@ -178,7 +178,13 @@ The costs here are summaries, and most have not been measured.
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | fixed | The reserve forgoes a little of the smallest deposits' fees at the highest rate. |
 | 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
 | 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open | |
-| 288 | [Replicas that have all lost their disks found a rival log](288-emptied-replicas-found-a-rival-log.md) | partly fixed | A stranger can make a founding wait for t signers. |
+| 288 | [Replicas that had all lost their disks founded a rival log](288-emptied-replicas-found-a-rival-log.md) | fixed | A founding waits for every signer, or a waiver. |
+| 324 | [Stops from restored folders cut confirmed blocks away](324-a-stop-from-a-restored-folder.md) | fixed, as far as a program can tell | Scripts must give `--not-restored`. |
+| 325 | [A signer that had stopped for a cut denied every block](325-a-stopped-signer-denied-every-block.md) | fixed | It may have to be waived. |
+| 326 | [A signer replayed records that a cut had dropped](326-a-signer-replayed-dropped-records.md) | fixed | None. |
+| 327 | [`chown -R` changed how a federation restarted](327-chown-changed-how-a-signer-started.md) | fixed | As for bug 136. |
+| 328 | [Voting replicas spoke for a silent holder](328-voting-replicas-spoke-for-a-silent-holder.md) | fixed | As for bug 136. |
+| 329 | [A fuller copy of a cut broke the nodes that ran on the first](329-a-fuller-cut-file-broke-running-nodes.md) | fixed | One open file for each cut. |
 | 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | open | |
 | 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
