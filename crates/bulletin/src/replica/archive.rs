@@ -2,7 +2,7 @@
 //!
 //! Frames are synced before the index names them. So what lies beyond the index may be torn by a power cut, but it may
 //! also be the last copy of a log whose index is lost. It is kept as far as certificates prove it, and the rest is set
-//! aside and fetched again.
+//! aside and fetched again. The index has no checksums, so an entry counts only as far as the frames bear it out.
 
 use std::{
     fs::File,
@@ -26,6 +26,8 @@ const INDEX_ENTRY_BYTES: u64 = 8;
 pub(super) const MAX_APPEND_RECORDS: usize = 1 << 16;
 /// More than the log holds in memory, and so more than one append.
 const MAX_APPEND_BYTES: u64 = 64 << 20;
+/// So many damaged entries in a row can be made up for: eight pages of them.
+const MAX_DAMAGED_ENTRIES: u64 = 4_096;
 
 /// A place between two records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -84,7 +86,10 @@ impl Archive {
         disk::create_folder(folder)?;
         let open = |name| NamedFile::open(folder.join(name));
         let archive = Self { blocks: open("blocks")?, index: open("index")? };
-        let end = archive.find_end()?;
+        let end = archive.sound_end(archive.find_end()?.height, genesis, verifier)?;
+        if end.height < archive.index.bytes()? / INDEX_ENTRY_BYTES {
+            tracing::warn!(folder = %folder.display(), after = end.height, "the index or the blocks end in damage; indexing afresh");
+        }
         let last_append = end.height.saturating_sub(MAX_APPEND_RECORDS as u64) * INDEX_ENTRY_BYTES;
         archive.index.shorten(end.height * INDEX_ENTRY_BYTES)?;
         archive.index.write_again_from(last_append)?;
@@ -109,7 +114,7 @@ impl Archive {
         let indexed = self.index.bytes()? / INDEX_ENTRY_BYTES;
         let stored_bytes = self.blocks.bytes()?;
         let height = indexed.saturating_sub(MAX_APPEND_RECORDS as u64);
-        let mut end = Mark { height, offset: self.end_of(height)? };
+        let mut end = Mark { height, offset: self.entry(height)? };
         let mut entries = vec![0; ((indexed - height) * INDEX_ENTRY_BYTES) as usize];
         self.index.with(|file| file.read_exact_at(&mut entries, height * INDEX_ENTRY_BYTES))?;
         for offset in entries.as_chunks().0.iter().map(|entry| u64::from_be_bytes(*entry)) {
@@ -117,6 +122,31 @@ impl Archive {
                 break;
             }
             end = Mark { height: end.height + 1, offset };
+        }
+        Ok(end)
+    }
+
+    /// Goes back from this height to the last valid certificate, and then on along the records that follow from it.
+    fn sound_end(&self, last: u64, genesis: Hash, verifier: &Verifier) -> io::Result<Mark> {
+        let sound = |height| -> io::Result<_> {
+            let (record, end) = (self.record_at(self.end_of(height - 1)?, height)?, self.entry(height)?);
+            Ok(record.filter(|(_, offset)| *offset == end))
+        };
+        let (mut end, mut parent) = (Mark::default(), genesis);
+        for height in (1..=last).rev() {
+            if let Some((record, offset)) = sound(height)?
+                && record.certificate.as_ref().is_some_and(|it| verifier.certifies(it, &record.hash))
+            {
+                (end, parent) = (Mark { height, offset }, record.hash);
+                break;
+            }
+        }
+        while end.height < last
+            && let Some((record, offset)) = sound(end.height + 1)?
+            && record.block.parent == parent
+            && record.certificate.is_none()
+        {
+            (end, parent) = (Mark { height: end.height + 1, offset }, record.hash);
         }
         Ok(end)
     }
@@ -184,6 +214,41 @@ impl Archive {
 
     /// The offset at which the record at `height` ends.
     pub fn end_of(&self, height: u64) -> io::Result<u64> {
+        let Some(before) = height.checked_sub(1) else { return Ok(0) };
+        let stated = self.entry(height)?;
+        if self.frame_end(self.entry(before)?)? == Some(stated) {
+            return Ok(stated);
+        }
+        // Something is damaged, so go by the frames, from the last one that is where the index says.
+        for known in (height.saturating_sub(MAX_DAMAGED_ENTRIES)..height).rev() {
+            let Some((_, mut end)) = self.record_at(self.entry(known)?, known + 1)? else { continue };
+            for next in known + 2..=height {
+                let Some((_, later)) = self.record_at(end, next)? else { return Ok(stated) };
+                end = later;
+            }
+            return Ok(end);
+        }
+        Ok(stated)
+    }
+
+    /// Where a frame that started here would end, if the file could hold it.
+    fn frame_end(&self, start: u64) -> io::Result<Option<u64>> {
+        let Some(room) = self.blocks.bytes()?.checked_sub(start.saturating_add(4)) else { return Ok(None) };
+        let mut length = [0; 4];
+        self.blocks.with(|file| file.read_exact_at(&mut length, start))?;
+        let length = u64::from(u32::from_be_bytes(length));
+        Ok((length <= room.min(MAX_RESPONSE_BYTES as u64)).then_some(start + 4 + length))
+    }
+
+    /// The record of this height and its end, if it starts here.
+    fn record_at(&self, start: u64, height: u64) -> io::Result<Option<(Record, u64)>> {
+        let Some(end) = self.frame_end(start)? else { return Ok(None) };
+        let record = read_record(&mut Cursor::new(self.read(start, end - start)?)).ok();
+        Ok(record.filter(|record| record.height() == height).map(|record| (record, end)))
+    }
+
+    /// Where the index says that the record at `height` ends.
+    fn entry(&self, height: u64) -> io::Result<u64> {
         let mut entry = [0; INDEX_ENTRY_BYTES as usize];
         if height > 0 {
             self.index.with(|file| file.read_exact_at(&mut entry, (height - 1) * INDEX_ENTRY_BYTES))?;

@@ -122,6 +122,42 @@ async fn a_replica_that_has_lost_its_index_keeps_every_block_that_is_proven() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rot_in_the_index_costs_no_block_and_rot_in_the_last_block_is_set_aside() {
+    let (mut net, load) = started(4).await;
+    let [blocks, index] = ["blocks", "index"].map(|name| net.data_dir(0).join("log").join(name));
+    until("30 blocks on disk", || fs::metadata(&index).unwrap().len() >= 30 * 8).await;
+    net.kill_all();
+    drop(load);
+    let (stored, ends) = (fs::read(&blocks).unwrap(), fs::read(&index).unwrap());
+    let end_of = |height: usize| u64::from_be_bytes(ends.as_chunks().0[height - 1]) as usize;
+    let record = |height: usize| bulletin::Record::read(&mut &stored[end_of(height - 1)..]).unwrap();
+    let last = (2..=ends.len() / 8).rfind(|height| record(*height).certified().is_some()).unwrap();
+    let (sound, ends) = (&stored[..end_of(last)], &ends[..last * 8]);
+
+    for height in [last, 10] {
+        let mut rotted = ends.to_vec();
+        let without_a_bit = (end_of(height) & (end_of(height) - 1)) as u64;
+        rotted.as_chunks_mut().0[height - 1] = without_a_bit.to_be_bytes();
+        fs::write(&blocks, sound).unwrap();
+        fs::write(&index, rotted).unwrap();
+        net.start(0);
+        for from in [11, last] {
+            let mut reader = bulletin::Reader::from_height(net.only(0), from as u64);
+            let block = eventually("a block", reader.next()).await.unwrap();
+            assert_eq!(block, record(from).to_block());
+        }
+        net.kill(0);
+        assert!(fs::read(&blocks).unwrap().starts_with(sound));
+    }
+
+    let rotted = [&sound[..end_of(last - 1)], &vec![0; end_of(last) - end_of(last - 1)]].concat();
+    fs::write(&blocks, &rotted).unwrap();
+    fs::write(&index, ends).unwrap();
+    net.start_all();
+    assert_eq!(read(net.only(0), last as _).await.pop(), Some(record(last).to_block()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sound_blocks_behind_a_damaged_one_outlive_a_lost_index() {
     let (mut net, load) = started(1).await;
     let folder = net.data_dir(0).join("log");
