@@ -86,6 +86,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 38 | [Archives and pruning](38-archives-and-pruning.md) | Finished volumes go to a folder that every reader prefers, and only a replica's own operator prunes, with that folder in reach. | Partly; 62 prunes automatically |
 | 61 | [Accounts in pages](61-pages.md) | Accounts are numbered as they come, so keys, balances and owners are arrays in pages that snapshots share. | Yes |
 | 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. | Yes |
+| 99 | [One module touches the disk](99-one-module-touches-the-disk.md) | All that it does is durable on return, nothing is deleted before its replacement is, and a test drops unsynced writes. | Yes |
 | 100 | [Proof of a copy](100-proof-of-a-copy.md) | Replicas say what their archives hold today, and nothing else counts as a copy. | Yes |
 
 ## Signers

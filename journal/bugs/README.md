@@ -189,6 +189,12 @@ The costs here are summaries, and most have not been measured.
 | 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
 | 323 | [The simulator counts a wait that P4 excludes](323-a-wait-behind-an-undone-split.md) | open | |
+| 340 | [One bad bit makes a signer delete a file of sound records](340-one-bit-deletes-a-signers-records.md) | fixed | A signer reads all its records, and not only two segments, every six hours and at each new segment. |
+| 341 | [One bad bit rolls a signer's anchor back](341-one-bit-rolls-a-signer-back.md) | fixed | If a signer's last records rot while the log stands still, it counts as down, and replicas may need a waiver. |
+| 342 | [A power cut takes all of a node's snapshots](342-a-power-cut-takes-every-snapshot.md) | fixed | A sync for each new page and a few for each snapshot. A node reads a snapshot for each segment that it drops. |
+| 343 | [A signer fills its disk while it catches up](343-a-signer-fills-its-disk-catching-up.md) | fixed | Catching up waits for a census of the replicas for each segment. |
+| 344 | [Under the units, other nodes cannot read the archive](344-the-umask-hides-the-archive.md) | fixed | Exports and audits' progress can be read by all whom their folder lets in. |
+| 345 | [One bad bit in a replica's index stops every start](345-one-bit-in-a-replicas-index.md) | fixed | A start checks one certificate for each segment, and each look-up reads a few more bytes. |
 | 360 | [`may-leave` let the last archive go](360-may-leave-lets-the-last-archive-go.md) | fixed | A leaver waits until its archive has been copied. |
 | 361 | [Giving a segment up made all signers delete their copies](361-giving-up-deletes-signers-copies.md) | fixed | Signers keep a segment for as long as too few replicas' archives hold it. |
 | 362 | [Taking a cut deleted the last copy of confirmed blocks](362-a-cut-deletes-the-last-records.md) | fixed | Such a signer needs room to copy those records, usually under one segment, and keeps them until its operator deletes them. |
