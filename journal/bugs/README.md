@@ -209,6 +209,9 @@ The costs here are summaries, and most have not been measured.
 | 430 | [A replica with a slow disk kept a backlog, and the log stood once it was needed](430-a-slow-replica-keeps-a-backlog.md) | fixed | Not measured. A burst of messages now takes the overflow's lock. |
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |
+| 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | open | Nothing yet. |
+| 434 | [A running node never looks in its archive again](434-a-running-reader-ignores-its-archive.md) | open | Nothing yet. |
+| 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

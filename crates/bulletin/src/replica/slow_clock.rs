@@ -98,6 +98,30 @@ mod tests {
         }
     }
 
+    /// Timeouts after a hundred views that have each failed in this time.
+    fn after_failed_views(each: Duration) -> (SlowClock, Instant) {
+        let start = Instant::now();
+        let mut clock = SlowClock::new(1, start);
+        (1..=100).for_each(|view| clock.view_ended(view.into(), start + each * view));
+        (clock, start + each * 100)
+    }
+
+    #[test]
+    #[should_panic(expected = "no leader has time enough")]
+    fn known_bug_433_timeouts_grow_until_very_slow_disks_can_meet_them() {
+        let (three_syncs, leader_timeout) = (Duration::from_secs(9), Duration::from_millis(200));
+        let stretch = after_failed_views(three_syncs).0.stretch();
+        assert!(leader_timeout * stretch > three_syncs, "no leader has time enough");
+    }
+
+    #[test]
+    #[should_panic(expected = "a faulty leader still has long turns")]
+    fn known_bug_433_timeouts_shrink_once_views_are_quick_again() {
+        let (mut clock, now) = after_failed_views(Duration::from_secs(1));
+        (1..=30).for_each(|view| clock.view_finalized(now + Duration::from_millis(25) * view));
+        assert!(clock.stretch() <= 2, "a faulty leader still has long turns");
+    }
+
     #[test]
     fn failed_views_slow_the_clock_and_final_ones_restore_it() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));

@@ -81,6 +81,15 @@ async fn stopped_after_a_volume() -> Site {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it waits beside the file")]
+async fn known_bug_434_a_waiting_reader_takes_a_volume_that_has_reached_its_archive() {
+    let site = stopped_after_a_volume().await;
+    let mut reader = follower::Reader::new(&site.afresh());
+    fs::rename(site.path("elsewhere"), site.path("archive")).unwrap();
+    timeout(Duration::from_secs(10), reader.next()).await.expect("it waits beside the file").unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn pruning_makes_room_on_a_full_disk_but_never_with_the_last_copy() {
     let site = stopped_after_a_volume().await;
     let (log, draft) = (site.path("b1/bulletin/log"), site.path("b1/first-volume.tmp"));

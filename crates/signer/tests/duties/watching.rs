@@ -264,6 +264,17 @@ fn a_member_whose_ledger_node_has_another_chain_counts_toward_no_margin() {
     world.run_until("its return", |world| able(world) == [true; 4]);
 }
 
+#[test]
+#[should_panic(expected = "nothing settles, and all count")]
+fn known_bug_435_two_camps_of_ledger_nodes_do_not_both_count_toward_the_margin() {
+    let mut world = World::funded(4, 4, 100);
+    let fork = world.ledger.chain().height() + 1;
+    (2..4).for_each(|node| world.net.nodes[node].branches_at = Some(fork));
+    world.run_for(ms(world.state.params().presence_ms + 3_000));
+    assert!(world.state.agreed_height().0 < u64::from(fork) && world.ledger.chain().height() > fork + 6);
+    assert_ne!(able(&world), [true; 4], "nothing settles, and all count");
+}
+
 /// Stops the mining, and replaces the agreed block and all after it with a branch of this many blocks.
 fn replace_the_agreed_block(world: &mut World, blocks: usize) {
     world.mining = false;
