@@ -21,4 +21,4 @@
 - *Ask the leaver whether it has the segment.* That would need no setting for a lost segment. But an archive that is not mounted looks just like one that is empty. No node can know that a copy is nowhere, so operators say it, in `lost_volumes`. It is a gateway's setting, so that no node deletes anything on it.
 - *Let a newcomer note what the others had pruned while it was a spare.* That hands the old claim on once more.
 
-**What is left.** Replicas that share one store count as several copies. Signers' and spares' copies are not counted, which errs on the safe side. A node of the last release still takes `first_kept` for archived, until the upgrade reaches it.
+**What is left.** A copy on a replica's own disk is not read again, so it counts even if it has rotted. A node that is catching up asks the replicas of the newest segment that it knows. Replicas that share one store count as several copies. Signers' and spares' copies are not counted, which errs on the safe side. A node of the last release still takes `first_kept` for archived, until the upgrade reaches it.
