@@ -21,4 +21,6 @@ A second attack got round that in two commands, which is [bug 58](58-a-remembere
 
 **Still open.** If no honest gateway gives any proof in time, a threshold of a past committee's keys can deceive a client, unless that has already seen that committee replaced (`known_bug_26_the_keys_of_a_retired_committee_prove_no_address`). No fix is possible. Let those keys continue the history from a moment at which they served: all that the client has ever received is then just as in a true world where that happened, and where it must believe them. A limit on a committee's age fails, since its custodians can invent a chain of backdated successors. To wait for every gateway would let one dead gateway block all proofs, and would not help among liars only.
 
+**Narrower since.** A forger's header must now name the forger's own committee ([bug 420](420-a-former-threshold-proved-a-decision.md)). [Entry 103](../103-whose-signatures-a-proof-needs.md) says what that leaves.
+
 **Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** A client with only the genesis file cannot tell a past committee that goes on signing from a true history. Members' confirmation changes nothing, since the forger holds t members' keys. A coin that each key spends to the next would tell them apart, but only for a client with its own ledger node, and a recent bookmark does as much.

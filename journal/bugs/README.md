@@ -206,6 +206,8 @@ The costs here are summaries, and most have not been measured.
 | 400 | [A snapshot that claims to reshare the key is trusted](400-a-false-resharing-is-trusted.md) | fixed | A snapshot repeats its key's dealings: 0.8 MB at 67-of-100. Opening one checks them. |
 | 401 | [One transcript can be cut into dealings that give any key](401-regrouped-dealings-give-any-key.md) | fixed | Nothing beyond bug 400's. |
 | 402 | [A false snapshot crashes `log bookmark`](402-a-false-snapshot-crashes-the-command.md) | fixed | Nothing beyond bug 400's. |
+| 420 | [A former committee's threshold proved a decision that was not final](420-a-former-threshold-proved-a-decision.md) | fixed | Under rules 2, one proof after a handover may be refused, until the next sheet. |
+| 421 | [Approvals of a motion that never carried chose a committee in a proof](421-approvals-that-carried-nothing.md) | fixed for rotations, open for amendments | Nothing. |
 | 430 | [A replica with a slow disk kept a backlog, and the log stood once it was needed](430-a-slow-replica-keeps-a-backlog.md) | fixed | Not measured. A burst of messages now takes the overflow's lock. |
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |

@@ -38,17 +38,18 @@ class Reader(io.BytesIO):
         return card
 
     def rotation(self):
-        _ceremony, _expires, action, _parent, threshold, _min_ready = (self.number() for _ in range(6))
+        ceremony, _expires, action, parent, threshold, _min_ready = (self.number() for _ in range(6))
         assert action == 0, "this devnet has had no amendment"
-        return {"threshold": threshold, "members": self.many(self.card)}
+        return {"ceremony": ceremony, "epoch": parent + 1, "threshold": threshold, "members": self.many(self.card)}
 
     def seal(self):
         return self.read(32), self.counted(), self.counted()
 
     def vote(self):
         (committee, motion), seals = self.raw(self.rotation), self.many(lambda: (self.number(), self.seal()))
-        statements = [b"\0" + motion, b"\1" + tagged("custody/motion/v1", motion)]
-        return committee, [(seal, statements[kind]) for kind, seal in seals]
+        id = tagged("custody/motion/v1", motion)
+        statements = [b"\0" + motion, b"\1" + id]
+        return id, committee, [(seal, statements[kind]) for kind, seal in seals]
 
     def report(self):
         """The sheet that it names."""
@@ -62,9 +63,9 @@ class Reader(io.BytesIO):
 
     def header(self):
         _number, _position, _block, time_ms = self.number(), self.number(), self.read(32), self.number()
-        active, _motion, _ceremony = self.many(lambda: self.read(32)), self.read(32), self.number()
-        contents = self.read(32)
-        return {"time_ms": time_ms, "active": active, "contents": contents, "links": [self.read(32) for _ in range(6)]}
+        active, motion, _ceremony = self.many(lambda: self.read(32)), self.read(32), self.number()
+        contents, links = self.read(32), [self.read(32) for _ in range(6)]
+        return {"time_ms": time_ms, "active": active, "motion": motion, "contents": contents, "links": links}
 
     def fate(self):
         if self.number() == 0:
@@ -83,23 +84,27 @@ class Reader(io.BytesIO):
 def verify(genesis, proof):
     """The newest header, and the decisions on one page of the last sheet."""
     federation, reader = hashlib.sha256(genesis).digest(), Reader(bytes.fromhex(proof))
-    trusted = [tomllib.loads(genesis.decode())["committee"]]
+    founders = tomllib.loads(genesis.decode())["committee"]
+    chosen, by_epoch, due = {federation: founders}, {0: founders}, None
 
-    def require_quorum(role, sealed):
+    def require_quorum(committee, role, sealed):
         authors = set()
         for (author, signature, basis), statement in sealed:
             message = tagged("custody/statement/v1", federation + author + statement + basis)
             assert PublicKeyXOnly(author).verify(signature, message)
             authors.add(author.hex())
-        assert any(sum(card[role] in authors for card in it["members"]) >= it["threshold"] for it in trusted)
+        assert sum(card[role] in authors for card in committee["members"]) >= committee["threshold"]
 
-    for committee, sealed in reader.many(reader.vote):
-        require_quorum("custodian", sealed)
-        trusted.append(committee)
+    for id, voted, sealed in reader.many(reader.vote):
+        assert due in (None, voted["ceremony"])
+        parent = voted["epoch"] - 1
+        require_quorum(by_epoch[parent], "custodian", sealed)
+        chosen[id], by_epoch, due = voted, {parent: by_epoch[parent], parent + 1: voted}, voted["ceremony"] + 1
     reports = reader.many(lambda: (reader.seal(), *reader.raw(reader.report)))
     newest, encoded = reader.raw(reader.header)
     name = tagged("custody/sheet/v1", encoded)[:16]
-    require_quorum("identity", [(seal, b"\6" + report) for seal, named, report in reports if named == [name]])
+    naming = [(seal, b"\6" + report) for seal, named, report in reports if named == [name]]
+    require_quorum(chosen[newest["motion"]], "identity", naming)
     last = newest
     for header, encoded in reader.many(lambda: reader.raw(reader.header)):
         assert tagged("custody/sheet/v1", encoded) in last["links"]

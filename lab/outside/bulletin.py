@@ -285,8 +285,7 @@ def motion(reader):
     _expiry, action = reader.leb128(), reader.leb128()
     match action:
         case 0:
-            _parent = reader.leb128()
-            fields |= {"kind": "rotate", "committee": committee(reader)}
+            fields |= {"kind": "rotate", "parent": reader.leb128(), "committee": committee(reader)}
         case 3:
             fields |= {"kind": "release", "credits": many(reader, credit)}
         case 6:

@@ -19,10 +19,10 @@ def seal(reader):
 
 
 def vote(reader):
-    """The committee that it is for, and each seal with the statement that it covers."""
+    """Its motion, and each seal with the statement that it covers."""
     fields, encoded = with_bytes(motion, reader)
     statements = b"\0" + encoded, b"\1" + fields["motion"]
-    return fields["committee"], many(reader, lambda _: (statements[reader.leb128()], seal(reader)))
+    return fields, many(reader, lambda _: (statements[reader.leb128()], seal(reader)))
 
 
 def header(reader):
@@ -56,26 +56,32 @@ def contents(reader):
 
 def verify(text, federation, founders):
     """The headers from the newest back, and the last one's contents if they are given. None if it is no proof."""
-    reader, trusted = Reader(bytes.fromhex(text)), [founders]
+    reader, chosen, candidates, due = Reader(bytes.fromhex(text)), {federation: founders}, {(federation, 0)}, None
 
-    def is_vouched(role, sealed):
+    def vouchers(role, sealed):
+        """The motions of whose committees a threshold has signed."""
         authors = set()
         for statement, it in sealed:
             message = tagged("custody/statement/v1", federation + it.author + statement + it.basis)
             if verifies(it.author, message, it.signature):
                 authors.add(it.author.hex())
-        return any(sum(card[role] in authors for card in each["members"]) >= each["threshold"] for each in trusted)
+        return {id for id, each in chosen.items() if sum(card[role] in authors for card in each["members"]) >= each["threshold"]}
 
-    for committee, sealed in many(reader, vote):
-        if is_vouched("custodian", sealed):
-            trusted.append(committee)
+    for moved, sealed in many(reader, vote):
+        carriers = vouchers("custodian", sealed)
+        candidates = {(id, epoch) for id, epoch in candidates if id in carriers and moved.get("parent", epoch) == epoch}
+        if not candidates or due not in (None, moved["ceremony"]):
+            return None
+        candidates |= {(moved["motion"], epoch + 1) for _, epoch in candidates}
+        chosen[moved["motion"]], due = moved["committee"], moved["ceremony"] + 1
     reports = many(reader, lambda _: (seal(reader), *with_bytes(report, reader)))
     headers = [header(reader), *many(reader, header)]
     given, encoded = next(iter(many(reader, contents)), (None, None))
     naming = [(b"\6" + statement, it) for it, said, statement in reports if said["sheet"] == headers[0].hash[:16]]
     is_linked = all(earlier.hash in later.links for later, earlier in zip(headers, headers[1:]))
     is_named = not given or tagged("custody/outline/v1", encoded) == headers[-1].contents
-    return (headers, given) if reader.done() and is_vouched("identity", naming) and is_linked and is_named else None
+    is_vouched = headers[0].motion in vouchers("identity", naming)
+    return (headers, given) if reader.done() and is_vouched and is_linked and is_named else None
 
 
 def fate_of(request, federation, sheet):

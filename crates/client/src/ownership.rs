@@ -1,7 +1,8 @@
 //! Whether a numbered deposit address is an account's. If not, a payment to it would go to a stranger.
 //!
 //! The proof is that of the request that opened it. A number is its owner's for good, so what has been proven once is
-//! remembered beside the genesis file: years later, every gateway may have started from a later bookmark.
+//! remembered beside the genesis file: years later, every gateway may have started from a later bookmark. What is
+//! remembered may be a forger's, so a later proof replaces it.
 
 use std::{
     collections::BTreeSet,
@@ -25,6 +26,8 @@ use crate::{
 };
 use crate::{proven, trust::Trust};
 
+const HEADING: &str = "# The owner of this deposit address, as the members have vouched.\n\n";
+
 #[derive(Serialize, Deserialize)]
 struct Remembered {
     owner: AccountName,
@@ -43,6 +46,9 @@ pub async fn check(
     let deniers: BTreeSet<_> = denials.map(|(gateway, _)| gateway.url(0).to_owned()).collect();
     words.sort_by_key(|word| !is_denial(word));
     let (is_claimed, is_denied) = (words.iter().any(Result::is_ok), !deniers.is_empty());
+    if let Some(trust) = trust.filter(|trust| is_denied && recall(trust, number) == Some(owner)) {
+        mend(gateways, trust, owner, number).await;
+    }
     let verdict = match trust {
         Some(trust) if !is_denied && recall(trust, number) == Some(owner) => Ok(()),
         Some(trust) if is_claimed || !is_denied => {
@@ -51,6 +57,17 @@ pub async fn check(
         _ => unanimous(words, |_| ()).map(drop),
     };
     verdict.with_context(|| format!("address {number} is not known to be this account's, so do not pay it"))
+}
+
+/// Remembers another owner in place of this one, if a gateway proves that now. A mere denial erases nothing.
+async fn mend(gateways: &Client, trust: &Trust, remembered: Key, number: AddressNumber) {
+    let words = ask_each(gateways, async |gateway| gateway.address(number).await.ok().flatten()).await;
+    let named: BTreeSet<_> = words.into_iter().flatten().map(|address| address.account).collect();
+    for rival in named.into_iter().filter(|named| *named != remembered) {
+        if prove(gateways, BTreeSet::new(), trust, rival, number, Duration::ZERO).await.is_ok() {
+            return;
+        }
+    }
 }
 
 fn is_denial(word: &Result<DepositAddress>) -> bool {
@@ -113,11 +130,8 @@ pub(crate) fn remember(trust: &Trust, owner: Key, number: AddressNumber) {
     let (file, owner) = (trust.owner_file(number), AccountName(owner));
     let write = || {
         service::disk::create_folder(service::folder_of(&file))?;
-        files::write(
-            &file,
-            "The owner of this deposit address, as the members have vouched.",
-            &Remembered { owner },
-        )
+        let text = format!("{HEADING}{}", toml::to_string(&Remembered { owner })?);
+        files::replace(&file, text.as_bytes(), files::Readers::Anyone)
     };
     if let Err(error) = write() {
         eprintln!("The address's owner is not remembered in {}: {error:#}", file.display());

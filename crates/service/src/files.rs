@@ -53,7 +53,7 @@ pub fn create(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
     }
 }
 
-/// The same for a configuration, which is the one kind of file that may be replaced. The same bytes leave it untouched.
+/// The same for a file that may be replaced: a configuration, or a client's memory. The same bytes leave it untouched.
 pub fn replace(path: &Path, bytes: &[u8], readers: Readers) -> Result<()> {
     if fs::read(path).is_ok_and(|existing| existing == bytes) {
         return Ok(disk::sync(path)?);

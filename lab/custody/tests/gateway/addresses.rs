@@ -86,7 +86,7 @@ async fn forger(bank: &Bank, owner: Key) -> Result<String> {
     let decided = vec![(mark, request.message(bank.recorder.state().id()), fate)];
     let page: Page = postcard::from_bytes(&postcard::to_allocvec(&(decided, [0_u8; 3]))?)?;
     let contents = Contents { outline: Outline::of(&[(Mark::default(), page.clone())]), page };
-    let founders = Arc::new(Founders::steal(bank));
+    let (founders, federation) = (Arc::new(Founders::steal(bank)), *bank.recorder.state().id());
     let lie = move |path: &str, answer: &mut Value| {
         if path.starts_with("/v1/addresses/") {
             *answer = json!(first);
@@ -94,7 +94,9 @@ async fn forger(bank: &Bank, owner: Key) -> Result<String> {
             answer["proof"] = json!("");
         } else if let Ok(model) = serde_json::from_value::<EncodedProof>(answer.clone()) {
             let proof = Proof::from_bytes(&model.proof).unwrap();
-            let newest = Header { contents: contents.outline.hash(), ..proof.newest.clone() };
+            let mut newest = Header { contents: contents.outline.hash(), ..proof.newest.clone() };
+            newest.term.motion = federation;
+            newest.term.ceremony = Default::default();
             let forged = Proof { newest, path: Vec::new(), contents: Some(contents.clone()), ..proof };
             *answer = json!(EncodedProof { proof: founders.sign(forged), ..model });
         }
@@ -177,6 +179,11 @@ async fn no_gateway_changes_a_numbered_address_even_once_all_who_saw_it_opened_h
     let alone = client::Client::new([forger]);
     client::ownership::check(&alone, Some(&trust), owner.0, AddressNumber(2), harness::PATIENCE).await?;
     warned.fails(&deposit(2), &both, "not known to be this account's").await;
+    // One word with an honest gateway mends what the fooled machine remembers. A denial without a proof changes nothing.
+    let claimer = says(json!({"account": owner.0})).await?;
+    fooled.fails(&deposit(2), honest, &format!("belongs to {thief}")).await;
+    fooled.fails(&deposit(2), &claimer, "the members do not vouch").await;
+    opener.fails(&deposit(1), &denier, &format!("belongs to {thief}")).await;
 
     // This is how a gateway answers that has started from a later bookmark.
     let young = says(json!({"request": null})).await?;

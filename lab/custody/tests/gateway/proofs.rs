@@ -320,25 +320,35 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
             .check(&format!("follow w-hidden --until accepted --patience {patience} --gateway {gateways}"))
             .await
     };
-    for forger in ["lies/OldKeys", "lies/OldKeysInDisguise"] {
-        // The attack takes place: it works on a depositor who knows only the genesis file, and asks nobody else.
-        depositor.forget_the_committee();
-        assert_eq!(deposit(forger, "2min").await.unwrap()["address"], liar.own.1);
-        assert_fails(follow(forger, "2min").await, "nothing was paid");
-
-        depositor.forget_the_committee();
-        assert_fails(follow(&format!("{forger},lies/NotYet"), "1s").await, "it may yet be paid");
-        assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
-        assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
-
-        // It now remembers today's committee, and needs no honest gateway to disbelieve the forger. But it cannot know
-        // that its memory is true, so the forger can still withhold an answer.
-        assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
-        assert_fails(follow(&format!("{forger},{honest}"), "1s").await, "contradict");
-        assert_eq!(follow(honest, "2min").await.unwrap()["proven"], true);
-        assert_fails(deposit(forger, "1s").await, "no deposit address is proven");
-        assert_fails(follow(forger, "1s").await, "keys that have been replaced");
+    // Old keys prove no sheet that names today's committee, whatever the depositor remembers.
+    let disguised = "lies/OldKeysInDisguise";
+    depositor.forget_the_committee();
+    assert_fails(follow(disguised, "1s").await, "not signed by a threshold");
+    assert_fails(follow(&format!("{disguised},lies/NotYet"), "1s").await, "it may yet be paid");
+    for other in ["lies/CutOff".into(), honest.to_string()] {
+        assert_eq!(follow(&format!("{disguised},{other}"), "2min").await.unwrap()["proven"], true);
     }
+    assert_fails(deposit(disguised, "1s").await, "no deposit address is proven");
+    assert_fails(follow(disguised, "1s").await, "not signed by a threshold");
+
+    let forger = "lies/OldKeys";
+    // The attack takes place: it works on a depositor who knows only the genesis file, and asks nobody else.
+    depositor.forget_the_committee();
+    assert_eq!(deposit(forger, "2min").await.unwrap()["address"], liar.own.1);
+    assert_fails(follow(forger, "2min").await, "nothing was paid");
+
+    depositor.forget_the_committee();
+    assert_fails(follow(&format!("{forger},lies/NotYet"), "1s").await, "it may yet be paid");
+    assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
+    assert_eq!(follow("lies/CutOff", "2min").await.unwrap()["proven"], true);
+
+    // It now remembers today's committee, and needs no honest gateway to disbelieve the forger. But it cannot know
+    // that its memory is true, so the forger can still withhold an answer.
+    assert_fails(follow(&format!("{forger},lies/CutOff"), "1s").await, "contradict");
+    assert_fails(follow(&format!("{forger},{honest}"), "1s").await, "contradict");
+    assert_eq!(follow(honest, "2min").await.unwrap()["proven"], true);
+    assert_fails(deposit(forger, "1s").await, "no deposit address is proven");
+    assert_fails(follow(forger, "1s").await, "keys that have been replaced");
 
     // It takes no keys to repeat an old address. `Refuses` is like an honest gateway that has no proof of the new one yet.
     depositor.forget_the_committee();
