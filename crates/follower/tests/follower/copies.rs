@@ -133,6 +133,22 @@ async fn a_volume_is_archived_only_once_its_end_is_confirmed() {
     assert_eq!(site.afresh().archive(0).await.unwrap(), [site.archive_file(1)]);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_volume_that_only_a_cuts_file_holds_is_archived_too() {
+    let (site, running, _) = with_volumes(0).await;
+    site.record("signer", site.fill().await).await;
+    let (file, last_kept) = site.write_cut_with("signer", |_| ());
+    site.stop_replica(&running).await;
+    cut::install(&site.afresh(), &file).unwrap();
+    let mut signer = site.follow(site.signer("signer")).await;
+    tokio::spawn(async move { while signer.next().await.is_ok() {} });
+    site.start_replica();
+    site.state_at(last_kept.position + 5).await;
+    assert_eq!(site.afresh().archive(0).await.unwrap(), [site.archive_file(0)]);
+    let report = audit::exports(&site.afresh(), &[site.archive_file(0)], None).unwrap();
+    assert!(report.ok && report.position >= last_kept.position);
+}
+
 /// As an earlier release did it.
 #[tokio::test(flavor = "multi_thread")]
 async fn archiving_and_pruning_beyond_a_cut_are_undone() {
