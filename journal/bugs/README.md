@@ -208,6 +208,11 @@ The costs here are summaries, and most have not been measured.
 | 402 | [A false snapshot crashes `log bookmark`](402-a-false-snapshot-crashes-the-command.md) | fixed | Nothing beyond bug 400's. |
 | 420 | [A former committee's threshold proved a decision that was not final](420-a-former-threshold-proved-a-decision.md) | fixed | Under rules 2, one proof after a handover may be refused, until the next sheet. |
 | 421 | [Approvals of a motion that never carried chose a committee in a proof](421-approvals-that-carried-nothing.md) | fixed for rotations, open for amendments | Nothing. |
+| 403 | [`sponsor drain` left money, and said that none was left](403-a-drain-leaves-money.md) | fixed | One `gettxout` for each coin, dust included. |
+| 404 | [`sponsor drain` paid any estimate](404-a-drain-pays-any-estimate.md) | fixed | In a true spike, the operator must name the rate. |
+| 405 | [One child was on two statements](405-one-child-on-two-statements.md) | fixed | A fee can be claimed only after 70 confirmations. |
+| 406 | [`sponsor statement` gave the figures of a replaced key](406-the-statement-of-a-replaced-key.md) | fixed | The command must be able to read the key file, and needs the passphrase until this release's sponsor has run with it. |
+| 407 | [A statement asked for the child of a stranger's transaction](407-a-strangers-child-on-the-statement.md) | fixed | A statement with children needs the log and their blocks, and `--address` needs `--genesis`. |
 | 430 | [A replica with a slow disk kept a backlog, and the log stood once it was needed](430-a-slow-replica-keeps-a-backlog.md) | fixed | Not measured. A burst of messages now takes the overflow's lock. |
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |

@@ -164,6 +164,33 @@ pub struct UnspentOutput {
     pub coinbase: bool,
 }
 
+/// An output that a mined transaction has spent.
+#[derive(Clone, Debug, Deserialize)]
+pub struct SpentOutput {
+    /// The block that made it.
+    pub height: u32,
+    /// Its script.
+    #[serde(rename = "scriptPubKey", deserialize_with = "script")]
+    pub script_pubkey: ScriptBuf,
+}
+
+/// The answer of `getblock` at verbosity 3.
+#[derive(Deserialize)]
+pub(crate) struct VerboseBlock {
+    pub tx: Vec<VerboseTransaction>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct VerboseTransaction {
+    pub txid: Txid,
+    pub vin: Vec<VerboseInput>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct VerboseInput {
+    pub prevout: Option<SpentOutput>,
+}
+
 #[derive(Deserialize)]
 pub(crate) struct FeeEstimate {
     #[serde(default, deserialize_with = "some_fee_rate")]

@@ -54,6 +54,16 @@ impl Client {
         const_hex::decode(parse::<&str>(&body)?).map_err(Error::malformed)
     }
 
+    /// What the first input of each of a block's transactions spends. It needs no index. The coinbase is left out.
+    pub async fn get_first_inputs(&self, hash: BlockHash) -> Result<Vec<(Txid, SpentOutput)>, Error> {
+        let block: VerboseBlock = self.call("getblock", json!([hash, 3])).await?;
+        Ok(block
+            .tx
+            .into_iter()
+            .filter_map(|tx| Some((tx.txid, tx.vin.into_iter().next()?.prevout?)))
+            .collect())
+    }
+
     /// Returns the tip as soon as it is not `known`, or after `wait`. Without `known` (a parameter since
     /// Core 30) it waits for the next change, and so misses one that came just before the call.
     pub async fn wait_for_new_block(&self, wait: Duration, known: Option<BlockHash>) -> Result<Tip, Error> {

@@ -30,8 +30,10 @@ pub(crate) struct Purse {
 
 impl Purse {
     pub fn survey(wallet: &Wallet, node: &mut impl Node) -> Result<Self, Error> {
-        let coins: Vec<Coin> =
-            wallet.coins().collect::<BTreeSet<_>>().into_iter().rev().take(MAX_COINS).collect();
+        Self::of(wallet.coins().collect::<BTreeSet<_>>().into_iter().rev().take(MAX_COINS).collect(), node)
+    }
+
+    pub fn of(coins: Vec<Coin>, node: &mut impl Node) -> Result<Self, Error> {
         let outputs = node.outputs(&coins.iter().map(|coin| coin.outpoint).collect::<Vec<_>>(), true)?;
         let mut purse = Self::default();
         for (coin, output) in coins.into_iter().zip(outputs) {

@@ -13,11 +13,17 @@ use crate::{Wallet, wallet::Kind};
 pub struct Statement {
     /// The first block that counts.
     pub from: u32,
-    /// The last one, if any has been read.
+    /// The last one, if there is any.
     pub until: Option<u32>,
     /// The children that were mined, oldest first.
     pub items: Vec<MinedChild>,
-    /// What they paid to miners.
+    /// Children of transactions that are not the federation's. Their cost counts as `withdrawn`.
+    pub foreign: Vec<MinedChild>,
+    /// Children whose parents could not be checked.
+    pub unproven: Vec<MinedChild>,
+    /// What those cost the wallet. It is in no other sum.
+    pub unproven_cost: Amount,
+    /// What the `items` paid to miners.
     pub fees: Amount,
     /// What splitting and merging the wallet's own coins paid to miners.
     pub upkeep_fees: Amount,
@@ -45,24 +51,38 @@ pub struct MinedChild {
 }
 
 impl Wallet {
-    /// The statement of the blocks that have been read, from this height on.
+    /// The sponsor's own view of all the blocks that have been read, from this height on.
     pub fn statement(&self, from: u32) -> Statement {
+        self.statement_of(from, self.last_block().map(|(height, _)| height), |_| Some(true))
+    }
+
+    /// The statement of these blocks. `is_ours` tells whether a parent is the federation's, if that is known.
+    pub fn statement_of(
+        &self,
+        from: u32,
+        until: Option<u32>,
+        is_ours: impl Fn(&Txid) -> Option<bool>,
+    ) -> Statement {
         let mut all = Statement {
             from: from.max(self.first_block()),
-            until: self.last_block().map(|(height, _)| height),
+            until,
             balance: self.balance(),
             ..Statement::default()
         };
         let less = |amount: Amount, other| amount.checked_sub(other).unwrap_or_default();
-        for (height, row) in self.rows().filter(|(height, _)| *height >= from) {
+        for (height, row) in self.rows().filter(|(height, _)| *height >= from && Some(*height) <= until) {
             let cost = less(row.taken, row.given);
             all.received += less(row.given, row.taken);
             match row.kind {
                 Kind::Child { parent } => {
                     let fee = less(row.taken + HOOK, row.given);
-                    all.items.push(MinedChild { height, txid: row.txid, parent, fee });
-                    all.fees += fee;
-                    all.spent += cost;
+                    let (list, sum) = match is_ours(&parent) {
+                        Some(true) => (&mut all.items, &mut all.spent),
+                        Some(false) => (&mut all.foreign, &mut all.withdrawn),
+                        None => (&mut all.unproven, &mut all.unproven_cost),
+                    };
+                    list.push(MinedChild { height, txid: row.txid, parent, fee });
+                    *sum += cost;
                 }
                 Kind::Upkeep => {
                     all.upkeep_fees += cost;
@@ -71,16 +91,19 @@ impl Wallet {
                 Kind::Payment => all.withdrawn += cost,
             }
         }
+        all.fees = all.items.iter().map(|child| child.fee).sum();
         all
     }
 }
 
-/// Two tables, with tabs between the columns.
+/// Tables, with tabs between the columns.
 impl fmt::Display for Statement {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if !self.items.is_empty() {
-            writeln!(f, "block\tchild\tparent\tfee (sat)")?;
-            for MinedChild { height, txid, parent, fee } in &self.items {
+        let lists =
+            [("child", &self.items), ("foreign child", &self.foreign), ("unproven child", &self.unproven)];
+        for (kind, children) in lists.into_iter().filter(|(_, children)| !children.is_empty()) {
+            writeln!(f, "block\t{kind}\tparent\tfee (sat)")?;
+            for MinedChild { height, txid, parent, fee } in children {
                 writeln!(f, "{height}\t{txid}\t{parent}\t{}", fee.to_sat())?;
             }
             writeln!(f)?;
@@ -94,6 +117,7 @@ impl fmt::Display for Statement {
             ("their fees", self.fees),
             ("fees of upkeep", self.upkeep_fees),
             ("spent, less hooks", self.spent),
+            ("unproven", self.unproven_cost),
             ("received", self.received),
             ("withdrawn", self.withdrawn),
             ("balance", self.balance),

@@ -14,7 +14,7 @@ const MIN_PIECE: Amount = Amount::from_sat(100_000);
 const CHEAP_FRACTION: u64 = 50;
 /// What is not cut into pieces stays in about this many coins, for large transactions at high rates.
 const LARGE_COINS: u64 = 4;
-const INPUT_VBYTES: u64 = 58;
+pub(crate) const INPUT_VBYTES: u64 = 58;
 const OUTPUT_VBYTES: u64 = 43;
 
 /// A transaction from the wallet to itself.

@@ -93,6 +93,11 @@ impl Wallet {
         self.coins().map(|coin| coin.amount).sum()
     }
 
+    /// The sum of its other coins, which are coinbase outputs that are still too young.
+    pub fn immature(&self) -> Amount {
+        self.coins.values().map(|held| held.amount).sum::<Amount>() - self.balance()
+    }
+
     /// Follows the node's best chain for at most `max_blocks`, and says whether it has reached the tip.
     pub fn read(&mut self, node: &mut impl Node, max_blocks: u32) -> Result<bool, Error> {
         let tip = node.tip()?;

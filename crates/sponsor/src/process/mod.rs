@@ -1,5 +1,6 @@
 //! `custody sponsor`: a [`Sponsor`] with a configuration, a key file, a follower of the log and a real ledger node.
 
+mod claim;
 mod config;
 mod drain;
 mod gauges;
@@ -14,16 +15,26 @@ use follower::{Follower, Options};
 use service::{DataDir, Probes};
 use tokio::sync::watch;
 
-pub use self::{config::Config, drain::drain, rpc::Rpc, setup::Setup};
+pub use self::{
+    claim::claim,
+    config::Config,
+    drain::{Drained, Sent, drain},
+    rpc::Rpc,
+    setup::Setup,
+};
 use crate::Sponsor;
 
 /// Runs the sponsor that this file configures, until SIGINT or SIGTERM.
 pub async fn run(file: &Path) -> Result<()> {
     let shutdown = service::shutdown();
     let setup = Setup::load(file)?;
+    let key_file = setup.key_file_digest();
     let (node, key) = (setup.node(chain::Client::new)?, setup.unlock()?);
     let data = DataDir::lock(setup.data_dir())?;
     setup.federation.claim(data.path()).await?;
+    if let Err(error) = setup.note_script(key_file, key.script()) {
+        tracing::warn!(%error, "the wallet's address is not saved, so a statement needs the passphrase");
+    }
     let probes = Probes::install();
     gauges::describe();
     tokio::spawn(probes.clone().serve(service::bind(setup.config.metrics)?));

@@ -2,7 +2,8 @@
 
 use anyhow::ensure;
 use bitcoin::{BlockHash, Network, OutPoint, Transaction, TxOut, Txid};
-use chain::{Client, Error, MempoolEntry, Tip, UnspentOutput, code};
+use chain::{Client, Error, MempoolEntry, SpentOutput, Tip, UnspentOutput, code};
+use federation::{FeeRate, estimate::Demand};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::runtime::Handle;
@@ -51,8 +52,28 @@ impl Rpc {
         Ok(())
     }
 
-    pub(super) fn fee_estimate(&self, blocks: u16) -> Result<Option<bitcoin::FeeRate>, Error> {
-        self.runtime.block_on(self.client.estimate_smart_fee(blocks))
+    /// The node's estimate, bounded as a signer's is.
+    pub(super) fn bounded_estimate(
+        &mut self,
+        blocks: u16,
+        block_vbytes: u64,
+    ) -> Result<Option<FeeRate>, Error> {
+        let (tip, exact) = (self.tip()?, |rate| FeeRate::per_kvb(chain::sat_per_kvb(rate)));
+        self.runtime.block_on(async {
+            let mempool = self.client.get_mempool_info().await?;
+            let demand = Demand {
+                floor: exact(mempool.floor),
+                waiting_vbytes: (mempool.loaded != Some(false)).then_some(mempool.bytes),
+                mined_vbytes: Some(self.client.get_block(tip.hash).await?.weight().to_vbytes_ceil()),
+            };
+            Ok(self.client.estimate_smart_fee(blocks).await?.map(|it| demand.bound(exact(it), block_vbytes)))
+        })
+    }
+
+    /// See [`Client::get_first_inputs`]. A block that the node has pruned gives none.
+    pub(super) fn first_inputs(&self, height: u32) -> Result<Vec<(Txid, SpentOutput)>, Error> {
+        let hash = self.runtime.block_on(self.client.get_block_hash(height))?;
+        Ok(if_any(self.runtime.block_on(self.client.get_first_inputs(hash)), code::MISC)?.unwrap_or_default())
     }
 
     fn each<T: DeserializeOwned>(

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use bitcoin::{Address, Script};
+use bitcoin::{Address, Script, ScriptBuf};
 use federation::Digest;
 use follower::Federation;
 use keys::{KeyFile, SponsorKey};
@@ -16,6 +16,8 @@ use super::{Config, Rpc};
 use crate::{HotKey, Wallet};
 
 const WALLET_FILE: &str = "wallet-1";
+/// The script of the key that the sponsor last ran with, after a hash of that and of its key file.
+const SCRIPT_FILE: &str = "script-1";
 
 /// A sponsor's configuration, with its federation.
 pub struct Setup {
@@ -40,6 +42,33 @@ impl Setup {
         Ok(HotKey::new(&key.0))
     }
 
+    /// The key file's script. It needs no passphrase if the sponsor has run with this very file.
+    pub fn script(&self) -> Result<ScriptBuf> {
+        let noted = || {
+            let (tie, script): (Digest, ScriptBuf) =
+                postcard::from_bytes(&fs::read(self.data_dir().join(SCRIPT_FILE)).ok()?).ok()?;
+            (tie == tie_of(self.key_file_digest()?, &script)).then_some(script)
+        };
+        noted().map_or_else(|| Ok(self.unlock()?.script().clone()), Ok)
+    }
+
+    pub(super) fn key_file_digest(&self) -> Option<Digest> {
+        let bytes = fs::read(resolve(&self.file, &self.config.key_file)).ok()?;
+        Some(Digest::of("ledgerline/sponsor-key-file/v1", &bytes))
+    }
+
+    pub(super) fn note_script(&self, key_file: Option<Digest>, script: &Script) -> Result<()> {
+        let Some(key_file) = key_file else { return Ok(()) };
+        let bytes = postcard::to_stdvec(&(tie_of(key_file, script), script))?;
+        Ok(service::disk::write_atomically(self.data_dir().join(SCRIPT_FILE), bytes)?)
+    }
+
+    /// Its federation, for a command that starts from the sponsor's own snapshots.
+    pub fn into_federation(mut self) -> Federation {
+        self.federation.borrow_unsigned_snapshots(&self.data_dir());
+        self.federation
+    }
+
     /// A wallet's address on the federation's network.
     pub fn address(&self, script: &Script) -> Address {
         Address::from_script(script, self.federation.genesis.charter.network).expect("it is a taproot script")
@@ -55,7 +84,7 @@ impl Setup {
     }
 
     /// The wallet as the sponsor last saved it, unless that is missing, damaged, or began at another block.
-    pub fn saved_wallet(&self) -> Option<Wallet> {
+    fn saved_wallet(&self) -> Option<Wallet> {
         let bytes = fs::read(self.wallet_file()).ok()?;
         let (checksum, wallet): (Digest, Wallet) = postcard::from_bytes(&bytes).ok()?;
         (checksum == checksum_of(&wallet) && wallet.first_block() == self.first_block()).then_some(wallet)
@@ -86,6 +115,10 @@ pub(super) fn save(wallet: &Wallet, file: &Path) -> std::io::Result<()> {
         file,
         postcard::to_stdvec(&(checksum_of(wallet), wallet)).expect("it always encodes"),
     )
+}
+
+fn tie_of(key_file: Digest, script: &Script) -> Digest {
+    Digest::of("ledgerline/sponsor-script/v1", &(key_file, script))
 }
 
 fn checksum_of(wallet: &Wallet) -> Digest {

@@ -48,7 +48,8 @@ async fn a_sponsor_from_the_guide_raises_a_payout_and_accounts_for_it_after_losi
     let bob = &mut founders.operators[1].hot;
     bob.kill("sponsor").await;
     bob.run("rm -r state/*").await;
-    assert!(bob.step("sponsor-statement").await.contains(&payout));
+    let is_listed = async || bob.step("sponsor-statement").await.contains(&payout).then_some(());
+    eventually("a statement that reaches the child", is_listed).await;
     bob.set("ADDRESS", "bc1qw508d6qejxtdg4y5r3zarvary0c5xw7kv8f3t4");
     bob.assert_fails(documents::step("sponsor-drain"), "--to").await;
     bob.set("ADDRESS", RECIPIENT);
@@ -57,7 +58,10 @@ async fn a_sponsor_from_the_guide_raises_a_payout_and_accounts_for_it_after_losi
         (bob.json(STATEMENT).await["balance"] == 0).then_some(())
     };
     eventually("an empty wallet", is_empty).await;
-    let statement = bob.json(STATEMENT).await;
-    let [spent, withdrawn] = ["spent", "withdrawn"].map(|name| statement[name].as_u64().unwrap());
-    assert_eq!(spent + withdrawn, Amount::ONE_BTC.to_sat());
+    let is_accounted_for = async || {
+        let statement = bob.json(STATEMENT).await;
+        let [spent, withdrawn] = ["spent", "withdrawn"].map(|name| statement[name].as_u64().unwrap());
+        (spent + withdrawn == Amount::ONE_BTC.to_sat()).then_some(())
+    };
+    eventually("a statement that reaches the drain", is_accounted_for).await;
 }

@@ -91,6 +91,15 @@ impl Blockchain {
         self.mined.get(&txid).map(|mined| mined.height)
     }
 
+    /// An output that the best branch has made, spent or not: its block's height, and its script.
+    pub fn origin_of(&self, outpoint: OutPoint) -> Option<(u32, &Script)> {
+        let coin = match self.mined.get(&outpoint.txid) {
+            Some(mined) => Coin::of(&mined.tx, outpoint.vout, mined.height),
+            None => faucet::coin(outpoint),
+        };
+        coin.map(|coin| (coin.height, coin.script))
+    }
+
     /// The median timestamp of a known block and the ten before it.
     pub fn median_time_of(&self, block: &Block) -> u32 {
         let lineage = self.lineage(self.by_hash[&block.hash()]).take(MEDIAN_TIME_SPAN);

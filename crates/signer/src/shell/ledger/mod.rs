@@ -12,15 +12,13 @@ use bitcoin::{BlockHash, Network, OutPoint, Transaction, consensus::deserialize}
 use chain::{Client, Error, check_block, code};
 use federation::{
     FeeRate, Height,
+    estimate::{Demand, TARGET_BLOCKS},
     settlement::{Chunk, Summary, Watchlist, scan},
 };
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::{
-    complaints::Complaints,
-    estimate::{Demand, TARGET_BLOCKS},
-};
+use super::complaints::Complaints;
 use crate::{
     ledger::{Answer, Found, Question, TIP_WAIT, Tip, first_change},
     timing::SUBMIT_TIMEOUT,

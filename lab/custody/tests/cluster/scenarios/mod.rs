@@ -8,6 +8,7 @@ mod ledger;
 mod lying_gateway;
 mod lying_replica;
 mod sponsors;
+mod sponsors_money;
 mod vaults;
 mod volumes;
 

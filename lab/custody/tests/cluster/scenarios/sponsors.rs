@@ -55,7 +55,12 @@ impl Scenario {
     /// The sponsor's statement lists just those of its submissions that were mined, and explains its balance.
     async fn assert_true_statement(&self, sponsor: &str) -> Result<usize> {
         self.ledger().mining(0).await?;
-        let (ledger, statement) = (self.ledger().client(), self.statement(sponsor));
+        // Empty blocks bury all that is mined, and change no balance.
+        let (ledger, params) = (self.ledger().client(), &self.devnet.federation().genesis.charter.params);
+        for _ in 1..params.confirmation_depth + params.seasoning_blocks {
+            ledger.generate_block(&nobody(), &[]).await?;
+        }
+        let statement = self.statement(sponsor);
         let record = self.ledger().all_submissions(0).await?;
         let sent: BTreeSet<Txid> = record.iter().filter(|it| it.user == sponsor).map(|it| it.txid).collect();
         let mut mined = BTreeSet::new();
@@ -189,8 +194,9 @@ async fn a_drained_sponsor_raises_its_alarms_and_one_coin_from_anyone_puts_it_ba
 
     scenario.ledger().mining(0).await?;
     let (address, ledger) = (address.as_str().unwrap(), &scenario.devnet.manifest().ledger);
-    let checked =
-        scenario.command(&format!("sponsor statement --address {address} --ledger {ledger} --first-block 0"));
+    let checked = scenario.command(&format!(
+        "sponsor statement --address {address} --ledger {ledger} --first-block 0 --genesis genesis.toml"
+    ));
     assert_eq!(checked, scenario.statement("p1"));
     assert_eq!(checked["withdrawn"], 100 * Amount::ONE_BTC.to_sat());
     scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
@@ -243,5 +249,6 @@ fn bad_usage_of_the_sponsors_commands_is_named() {
     fails("sponsor statement", 2, "--config");
     fails(&format!("sponsor statement --address {}", nobody()), 2, "--ledger");
     fails("sponsor drain --config x --to nonsense", 2, "--to");
+    fails(&format!("sponsor drain --config x --to {} --fee-rate nan", nobody()), 2, "--fee-rate");
     fails("sponsor address --config no-such.toml", 1, "no-such.toml");
 }

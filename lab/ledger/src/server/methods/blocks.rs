@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::consensus::encode::serialize_hex;
-use bitcoin::{Address, BlockHash, Network, OutPoint, Script};
+use bitcoin::{Address, BlockHash, Network, OutPoint, Script, TxIn};
 use bytes::Bytes;
 use chain::{RpcError, code};
 use serde_json::{Value, json};
@@ -78,8 +78,17 @@ fn work_and_time(chain: &Blockchain, block: &Block, others: impl FnOnce(&Block) 
 pub async fn block(node: &Node, params: Params<'_>) -> Result<Bytes, RpcError> {
     let block = find(node, &params)?;
     let verbosity = params.optional::<&serde_json::value::RawValue>("verbosity")?;
-    if !matches!(verbosity.map(|json| json.get()), Some("0" | "false")) {
-        return Err(error(code::INVALID_PARAMETER, "The stand-in ledger serves only verbosity 0"));
+    match verbosity.map(|json| json.get()) {
+        Some("0" | "false") => {}
+        Some("3") => {
+            return charge(node, node.read(|it| with_prevouts(it.chain(), &block)).to_string().into_bytes());
+        }
+        _ => {
+            return Err(error(
+                code::INVALID_PARAMETER,
+                "The stand-in ledger serves only verbosities 0 and 3",
+            ));
+        }
     }
     let encode = || charge(node, [b"\"", const_hex::encode(block.encode()).as_bytes(), b"\""].concat());
     node.block_cache
@@ -87,6 +96,23 @@ pub async fn block(node: &Node, params: Params<'_>) -> Result<Bytes, RpcError> {
         .get_or_try_init(|| async { tokio::task::block_in_place(encode) })
         .await
         .cloned()
+}
+
+/// Only the fields that tell where inputs come from. Other people's traffic is left out.
+fn with_prevouts(chain: &Blockchain, block: &Block) -> Value {
+    let input = |input: &TxIn| match chain.origin_of(input.previous_output) {
+        Some((height, script)) => {
+            json!({ "prevout": { "height": height, "scriptPubKey": { "hex": script } } })
+        }
+        None => json!({}),
+    };
+    let transactions = block
+        .transactions
+        .iter()
+        .map(|tx| json!({ "txid": tx.txid, "vin": Vec::from_iter(tx.input.iter().map(input)) }));
+    let mut fields = describe_header(chain, block);
+    fields["tx"] = transactions.collect();
+    fields
 }
 
 pub fn find(node: &Node, params: &Params) -> Result<Arc<Block>, RpcError> {

@@ -1,16 +1,17 @@
 //! Checks the node's fee estimate against the rest of what that node shows.
 //!
 //! An estimator goes by the past, and has named hundreds of sat/vB while blocks were empty. Users would pay that.
+//! This is for those who ask a node. No block depends on it.
 
-use federation::FeeRate;
+use crate::FeeRate;
 
 /// The estimate is for confirmation within this many blocks. Sponsors answer a rise, so it need not be conservative.
-pub(super) const TARGET_BLOCKS: u16 = 2;
+pub const TARGET_BLOCKS: u16 = 2;
 /// The most that we report while there is room for everyone. It is far more than is needed then.
-const CALM_CAP: FeeRate = FeeRate::per_vb(10);
+pub const CALM_CAP: FeeRate = FeeRate::per_vb(10);
 
 /// What the node shows of the demand for blocks.
-pub(super) struct Demand {
+pub struct Demand {
     /// The least that its mempool takes.
     pub floor: FeeRate,
     /// What waits in it, unless it is still being loaded.
