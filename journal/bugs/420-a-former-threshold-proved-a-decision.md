@@ -12,6 +12,6 @@
 
 The client also never replaced a remembered owner of an address. Now a proof does. If a gateway names another owner than the remembered one, the client asks for the proof of that. A denial alone erases nothing, or a liar could destroy a record that no gateway can prove again.
 
-**Tests.** `a_threshold_of_a_former_committee_proves_no_sheet_of_a_larger_one` and `a_threshold_of_a_committee_that_was_only_voted_for_proves_no_sheet_of_the_active_one` both failed before. `gateway/addresses.rs` has a false owner mended. In `lies_with_old_keys`, the forger that names today's committee used to deceive a new client, and the test now demands that it fails.
+**Tests.** `a_threshold_of_a_former_committee_proves_no_sheet_of_a_larger_one` and `a_threshold_of_a_committee_that_was_only_voted_for_proves_no_sheet_of_the_active_one` both failed before. `gateway/addresses.rs` has a false owner mended. In `lies_with_old_keys`, the forger that names today's committee used to deceive a new client, and the test now demands that it fails. The other forgers in those tests now name their own committee. The tester's script needed one more step: emptied replicas now wait for absent signers, so our copy waives those.
 
 **Cost.** No format changes. Under rules 2 a new committee could vouch for its predecessor's last sheet. That one proof is now refused, and the client waits some seconds for the next. A false owner that the old client wrote stays until an honest gateway is asked, since the file holds no proof, and looks like a true one.

@@ -100,6 +100,7 @@ impl Liar {
         }
         if lie == Lie::OldKeysAndStrictTerms {
             newest.active = proof.newest.active;
+            newest.term = Proof::from_bytes(&self.old.get().unwrap().1.proof).unwrap().newest.term;
         }
         let forged = Proof { newest, contents: Some(Contents { outline, page }), ..proof };
         EncodedProof { proof: self.founders.sign(forged), ..model }
