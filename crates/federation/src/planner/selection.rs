@@ -18,7 +18,8 @@ const SPARE_PARTS: u64 = 16;
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
     pub(super) fee_rate: FeeRate,
-    pub(super) least_change: Amount,
+    /// The least change, and the least part.
+    pub(super) min_deposit: Amount,
     pub(super) max_inputs: usize,
     pub(super) max_vbytes: u64,
 }
@@ -26,7 +27,7 @@ pub(super) struct Terms {
 impl Terms {
     /// What the coins of a payout must hold beyond its payments, if this is its size without inputs and change.
     fn overhead(&self, size: Size, inputs: usize) -> Amount {
-        cost_of(size.with_inputs(inputs), self.fee_rate) + self.least_change
+        cost_of(size.with_inputs(inputs), self.fee_rate) + self.min_deposit
     }
 }
 
@@ -75,14 +76,15 @@ pub(super) fn select(
 }
 
 /// The coins and the amount of each payout that it takes to pay `amount` to `script` from the largest coins. Each part
-/// pays all that it can, and none pays dust.
+/// pays all that it can. None pays less than `min_deposit`, since the recipient may be one of our own addresses.
 pub(super) fn select_parts(
     free: &Pool,
     amount: Amount,
     script: &Script,
     terms: Terms,
 ) -> Option<Vec<(Vec<Coin>, Amount)>> {
-    let (size, dust) = (Size::default().with_payment(script), script.minimal_non_dust());
+    let (size, least) =
+        (Size::default().with_payment(script), script.minimal_non_dust().max(terms.min_deposit));
     let input_fee = terms.fee_rate.of(Size::INPUT_VBYTES);
     let mut coins = free.largest_first().take_while(|coin| free.value() > amount && coin.amount > input_fee);
     let (mut parts, mut left) = (Vec::new(), amount);
@@ -98,7 +100,7 @@ pub(super) fn select_parts(
             }
         }
         let most = value.checked_sub(terms.overhead(size, inputs.len()))?;
-        let paid = Some(most.min(left.checked_sub(dust)?)).filter(|paid| *paid >= dust)?;
+        let paid = Some(most.min(left.checked_sub(least)?)).filter(|paid| *paid >= least)?;
         parts.push((inputs, paid));
         left -= paid;
     }

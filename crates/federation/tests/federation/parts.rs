@@ -27,12 +27,12 @@ fn payouts(world: &World) -> Vec<&Planned> {
 }
 
 #[test]
-fn the_parts_pay_the_amount_exactly_and_none_pays_dust() {
+fn the_parts_pay_the_amount_exactly_and_none_is_too_small_to_be_a_deposit() {
     let start = vault(125);
     for (amount, expected) in [
         (FULL_PART, vec![FULL_PART]),
-        (FULL_PART + 1, vec![FULL_PART - 293, 294]),
-        (FULL_PART + 295, vec![FULL_PART, 295]),
+        (FULL_PART + 1, vec![FULL_PART - 39_999, 40_000]),
+        (FULL_PART + 40_001, vec![FULL_PART, 40_001]),
         (10 * FULL_PART, vec![FULL_PART; 10]),
     ] {
         let (mut world, quote) = (start.clone(), start.state.quote(sats(amount), &recipient()));
