@@ -176,3 +176,13 @@ async fn requests_of_undeclared_length_are_charged_only_what_they_send() {
     };
     assert!(join_all((0..128).map(poll)).await.iter().all(|answer| answer.contains(r#""height":0"#)));
 }
+
+/// A block that seemed to follow an activation would use up the grace window of a deposit that came before it.
+#[tokio::test]
+async fn a_burst_of_blocks_is_not_stamped_ahead_of_the_clock() {
+    let ledger = Process::start(0).await;
+    ledger.sim.mine(600).await.unwrap();
+    let tip = ledger.rpc.get_blockchain_info().await.unwrap().tip();
+    let stamp_s = ledger.rpc.get_block(tip.hash).await.unwrap().header.time;
+    assert!(u64::from(stamp_s) <= std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+}

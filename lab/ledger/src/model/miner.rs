@@ -98,6 +98,13 @@ impl Ledger {
 }
 
 impl Draft {
+    /// Stamps it no later than the clock. Bitcoin's rule would push a burst of blocks into the future, and a devnet has no
+    /// `grace_margin_s` to allow for that.
+    pub fn stamped_by(mut self, now_us: u64) -> Self {
+        self.time = self.time.min(u32::try_from(now_us / 1_000_000).unwrap_or(u32::MAX));
+        self
+    }
+
     /// Takes the mempool's chunks by fee rate, the oldest first among equals, as long as they fit.
     pub fn fill(mut self) -> Self {
         let clusters = std::mem::take(&mut self.candidates);

@@ -174,7 +174,9 @@ pub struct Writer<'a> {
 
 impl Writer<'_> {
     pub fn mine(&mut self, reward: ScriptBuf) -> Arc<Block> {
-        let block = block_in_place(|| self.node.with(|ledger| ledger.draft(now_us())).fill().seal(reward));
+        let block = block_in_place(|| {
+            self.node.with(|ledger| ledger.draft(now_us())).stamped_by(now_us()).fill().seal(reward)
+        });
         self.commit(&Change::Extend(block.clone()));
         block
     }

@@ -39,7 +39,7 @@ pub async fn from_list(caller: &Caller, params: Params<'_>) -> Answer {
 
     let mut writer = node.writer().await;
     let judge = |ledger: &mut Ledger, now_us| {
-        let draft = ledger.draft_with(&txs, now_us);
+        let draft = ledger.draft_with(&txs, now_us).map(|draft| draft.stamped_by(now_us));
         // A transaction that comes this way is a submission too, unless it was only named.
         for (tx, _) in txs.iter().zip(&list).filter(|(_, item)| keep && !is_txid(item)) {
             ledger.record(&caller.user, tx, draft.as_ref().map(drop).map_err(Clone::clone), now_us);
