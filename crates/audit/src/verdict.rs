@@ -164,6 +164,12 @@ fn lack_of_cover(report: &Report, found: &Reserves, scope: Scope<'_>) -> Option<
             first.outpoint
         ));
     }
+    if report.books.unpaid.count > 0 {
+        let unpaid = report.books.unpaid.amount.to_sat();
+        return Some(format!(
+            "accepted withdrawals of {unpaid} sat are unpaid, since their payouts spend a lost deposit"
+        ));
+    }
     match report.books.shortfall.map(|it| it.to_sat()) {
         // One liar can show the start of the log, from before the coins and the debts.
         Some(0) if report.may_be_old => Some(

@@ -442,6 +442,7 @@ pub fn describe(withdrawal: &Withdrawal) -> String {
     let plural = if withdrawal.parts.is_empty() { "" } else { "s" };
     let output = crate::words::outputs(withdrawal).map(|outputs| format!(", in output{plural} {outputs}"));
     let state = match (withdrawal.status, withdrawal.reason) {
+        _ if withdrawal.given_up => "UNPAID, as its payout spends a deposit that is lost".into(),
         _ if withdrawal.orphaned == Orphaned::YES => {
             "UNPAID, as a deep reorganisation has undone its payout".into()
         }

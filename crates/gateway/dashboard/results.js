@@ -5,7 +5,8 @@ import { btc, coins, date, empty, h, link, number, pill, short, spread, words } 
 const TONES = { accepted: "warn", broadcast: "busy", settled: "good", credited: "good", held: "warn", refused: "bad" };
 
 /** The API's `status` never goes back, so it holds only while nothing else is said of the transaction. */
-function standing({ status, orphaned, evicted }, ifLost) {
+function standing({ status, orphaned, evicted, given_up }, ifLost) {
+  if (given_up) return ["bad", "unpaid", "Its payout spends a deposit that is lost."];
   if (orphaned === "unknown") return ["bad", "in doubt", "The ledger has reorganised deeply. Until the custodians resume, nobody can tell whether its block stands."];
   if (orphaned) return ["bad", "orphaned", `A deep reorganisation has taken its block away. ${ifLost}`];
   if (evicted) return ["bad", "evicted", "The ledger has dropped its payout, which is sent again."];

@@ -143,6 +143,10 @@ pub struct Reserves {
     /// held is owed to nobody, so its part of `held` is taken off.
     #[schema(value_type = u64)]
     pub missing: Amount,
+    /// Accepted withdrawals, or their parts, whose payouts a lost deposit has stranded. Paying into the reserve does not pay
+    /// them, so `shortfall` can be 0 beside these. Only regtest allows so little seasoning.
+    #[serde(default)]
+    pub unpaid: Tally,
     /// What the figures above count on that only a retired key can spend, apart from held deposits.
     #[schema(value_type = u64)]
     pub frozen: Amount,
@@ -183,6 +187,7 @@ impl Reserves {
             sweep_cost: state.sweep_cost(),
             balanced: books.is_balanced(),
             missing: books.missing,
+            unpaid: books.unpaid,
             frozen: books.frozen,
             frozen_held: books.frozen_held,
             unattended: state.unattended(&books),

@@ -247,6 +247,9 @@ pub struct Withdrawal {
     /// Whether the ledger has dropped its payout from the mempool since it was `broadcast`. The same payout is sent
     /// again, and a sponsor raises its fee if need be.
     pub evicted: bool,
+    /// Whether its payout descends from a lost deposit that the custodians have abandoned. It is then unpaid, whatever its status.
+    #[serde(default)]
+    pub given_up: bool,
     /// Where on the log it was decided.
     pub decided_at: Position,
     /// When that was.

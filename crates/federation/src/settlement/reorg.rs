@@ -13,7 +13,12 @@ use std::sync::Arc;
 use bitcoin::{Amount, SignedAmount, Txid};
 
 use super::Standing;
-use crate::{Event, Height, State, books::signed, coin::Coin, vault::Flight};
+use crate::{
+    Event, Height, State,
+    books::{Tally, signed},
+    coin::Coin,
+    vault::Flight,
+};
 
 impl State {
     pub(super) fn halt(&mut self) {
@@ -85,6 +90,13 @@ impl State {
     /// The reserve, less what it owes for lost deposits.
     pub(crate) fn net_reserve(&self) -> SignedAmount {
         self.reserve - signed(self.settlement.missing)
+    }
+
+    /// The payments of the payouts that a lost deposit strands, or that are given up.
+    pub(crate) fn unpaid(&self) -> Tally {
+        let lost = self.vault.lost_with_deposits();
+        let stranded = self.vault.flights().filter(|it| it.is_given_up() || lost.contains(&it.planned.txid));
+        stranded.flat_map(|flight| &flight.planned.payments).map(|payment| payment.amount).collect()
     }
 
     /// All that the books count on, and that descends from a deposit that is off the ledger. The good coins that a

@@ -80,6 +80,7 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         height: all().map(|part| part.height).reduce(|a, b| Some(a?.max(b?))).flatten(),
         orphaned: [Orphaned::YES, Orphaned::UNKNOWN].into_iter().find(any_is).unwrap_or(Orphaned::NO),
         evicted: all().any(|part| part.evicted),
+        given_up: all().any(|part| view.state.vault().flight_of(&part.txid).is_some_and(Flight::is_given_up)),
         decided_at: position,
         decided_time: time,
         parts: if parts.len() > 1 { parts } else { Vec::new() },
