@@ -77,6 +77,9 @@ enum Command {
         /// The number of one of the account's addresses, from `account open`.
         #[arg(long, conflicts_with = "reserve", value_parser = clap::value_parser!(u32).range(1..))]
         number: Option<u32>,
+        /// The satoshis that you mean to pay, to be told their fee.
+        #[arg(long, conflicts_with = "reserve", value_parser = amount())]
+        amount: Option<u64>,
         /// Pay the federation's reserve instead of an account.
         #[arg(long, conflicts_with = "account")]
         reserve: bool,
@@ -191,13 +194,13 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
     block_on_gateways(&gateway, async {
         match command {
             Command::New(file) => print_public(&AnyKeys::Account(file.create(passphrase.path())?), format),
-            Command::Deposit { account, number, max_age, .. } => {
+            Command::Deposit { account, number, amount, max_age, .. } => {
                 let number = number.map(AddressNumber);
                 if let Some((owner, number)) = account.zip(number) {
                     ownership::check(&gateway, trust.as_ref(), owner, number, patience).await?;
                 }
                 let memo = account.map_or(Memo::Reserve, Memo::Account);
-                let common = if let Some(trust) = &trust {
+                let mut common = if let Some(trust) = &trust {
                     proven::instructions(&gateway, trust, memo, max_age, patience).await?
                 } else {
                     eprintln!(
@@ -205,6 +208,9 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                     );
                     Instructions::fetch(&gateway, memo).await?
                 };
+                if let Some(amount) = amount {
+                    common = common.for_amount(&gateway, Amount::from_sat(amount)).await?;
+                }
                 format.print(&if let Some(number) = number { common.at(number)? } else { common })
             }
             Command::Open { owner, signing } => pay(Box::new(AccountName(owner)), 0, signing).await,

@@ -23,8 +23,12 @@ pub struct Instructions {
     #[serde(flatten)]
     payee: Payee,
     min_deposit: Amount,
-    /// What would be taken off a deposit of `min_deposit` now.
+    /// The amount that was asked about, if any.
+    amount: Option<Amount>,
+    /// What would be taken off that now, or else off `min_deposit`.
     fee: Amount,
+    /// No fee is more than this and a thousandth of the deposit.
+    max_base_fee: Amount,
     confirmation_depth: u64,
     seasoning_blocks: u64,
     /// Where on the log the gateway said that it was.
@@ -75,12 +79,22 @@ impl Instructions {
         Ok(Self { payee: Payee::Number { number, uri: format!("bitcoin:{address}") }, address, ..self })
     }
 
+    /// The same with the fee for this amount: the highest that a gateway names.
+    pub async fn for_amount(self, gateways: &Client, amount: Amount) -> Result<Self> {
+        let least = sat(self.min_deposit.to_sat());
+        ensure!(amount >= self.min_deposit, "a deposit of less than {least} is held, and not credited");
+        let answers = ask_each(gateways, async |gateway| Ok(gateway.deposit_quote(amount).await?.fee)).await;
+        let fee = unanimous(answers, |_| ())?.into_iter().fold(Amount::ZERO, Amount::max);
+        Ok(Self { amount: Some(amount), fee, ..self })
+    }
+
     /// Of some instructions for one address, the terms that are safe whichever is true.
     pub(crate) fn strictest(answers: Vec<Self>) -> Self {
         let stricter = |one: Self, other: Self| Self {
             epoch: one.epoch.filter(|_| one.epoch == other.epoch),
             min_deposit: one.min_deposit.max(other.min_deposit),
             fee: one.fee.max(other.fee),
+            max_base_fee: one.max_base_fee.max(other.max_base_fee),
             confirmation_depth: one.confirmation_depth.max(other.confirmation_depth),
             seasoning_blocks: one.seasoning_blocks.max(other.seasoning_blocks),
             ..one
@@ -106,6 +120,7 @@ impl Instructions {
         let (memo_script, params) = (memo.script(), status.params);
         // After `OP_RETURN` and the length.
         let memo = memo_script.as_bytes()[2..].to_vec();
+        let max_base_fee = params.max_deposit_fee(Amount::ZERO);
         let (Params { min_deposit, confirmation_depth, seasoning_blocks, .. }, fee) =
             (params, status.deposit_fee);
         Ok(Self {
@@ -113,7 +128,9 @@ impl Instructions {
             epoch: Some(epoch),
             payee: Payee::Memo { memo, memo_script },
             min_deposit,
+            amount: None,
             fee,
+            max_base_fee,
             confirmation_depth,
             seasoning_blocks,
             position: status.position,
@@ -140,11 +157,10 @@ impl fmt::Display for Instructions {
         }
         writeln!(f, "It is credited after {} confirmations.", self.confirmation_depth)?;
         if self.fee > Amount::ZERO {
-            let fee = sat(self.fee.to_sat());
-            writeln!(
-                f,
-                "An account pays a fee out of it: now {fee} for the least deposit, and more for a larger one."
-            )?;
+            let [fee, amount, base] = [self.fee, self.amount.unwrap_or(self.min_deposit), self.max_base_fee]
+                .map(|it| sat(it.to_sat()));
+            writeln!(f, "An account pays a fee out of it: now {fee} for a deposit of {amount}.")?;
+            writeln!(f, "No deposit pays more than {base} and a thousandth of its amount.")?;
         }
         if self.seasoning_blocks > 0 {
             writeln!(f, "It can be withdrawn {} blocks after that.", self.seasoning_blocks)?;

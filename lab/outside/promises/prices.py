@@ -45,8 +45,8 @@ def check(facts):
         amount, own = deposit["amount"], fee_at(max(rate, params.max_fee_rate * 100), INPUT_VBYTES)
         pieces = (max(max(vault(at), amount) // params.pool_coins, MIN_PIECE) for at in (position - 1, position))
         least, most = sorted(amount * PIECE_VBYTES // piece for piece in pieces)
-        shares = (min(fee_at(rate, vbytes), amount // 20) for vbytes in range(least, most + 1))
-        limit = min(amount, max(cover(params, own), amount - 330))
+        shares = (fee_at(rate, vbytes) for vbytes in range(least, most + 1))
+        limit = min(amount, cover(params, own) + amount // 1000, max(cover(params, own), amount - 330))
         return fee in (min(limit, cover(params, own + share)) for share in shares)
 
     for request, paid in zip(facts.accepted, facts.payments):

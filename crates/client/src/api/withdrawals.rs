@@ -178,6 +178,28 @@ pub struct Quote {
     pub deferral: Option<Deferral>,
 }
 
+/// Which deposit to quote.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct DepositQuoteQuery {
+    /// What would be paid, in one output.
+    #[param(value_type = u64, maximum = 2_100_000_000_000_000_u64)]
+    pub amount: Amount,
+}
+
+/// What would be taken off a deposit. The fee is fixed when it is credited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DepositQuote {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// The fee now.
+    #[schema(value_type = u64)]
+    pub fee: Amount,
+    /// The fee at `max_fee_rate` and in the smallest vault. Only an amendment can take it higher.
+    #[schema(value_type = u64)]
+    pub max_fee: Amount,
+}
+
 /// A request is accepted, for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Accepted {

@@ -275,6 +275,11 @@ impl Client {
         self.get("quote", &QuoteQuery { amount, address: to.to_string() }).await
     }
 
+    /// What would be taken off a deposit of this amount.
+    pub async fn deposit_quote(&self, amount: Amount) -> Result<DepositQuote, Error> {
+        self.get("deposit-quote", &DepositQuoteQuery { amount }).await
+    }
+
     /// A request, if it has been decided.
     pub async fn withdrawal(&self, account: &Key, id: RequestId) -> Result<Option<Withdrawal>, Error> {
         found(self.get(format!("withdrawals/{account}/{id}"), &()).await)

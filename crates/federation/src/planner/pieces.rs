@@ -8,13 +8,15 @@ use bitcoin::Amount;
 use crate::{
     FeeRate, Params,
     coin::Coin,
+    prices::PIECE_WORTH,
     transaction::{DUST, HOOK, Size},
 };
 
 /// No piece is smaller: it would cost more than it is worth.
 const MIN_PIECE: Amount = Amount::from_sat(100_000);
-/// A further output must be worth this many times what it costs to make and to spend, or high fees would eat the vault.
-const MIN_WORTH: u64 = 20;
+/// A coin of more pieces than this is a giant. A split into two costs so much for each new coin that an owner who left
+/// the vault in steps would cost the reserve more than it had paid.
+const GIANT_PIECES: u64 = 3;
 /// A coin is valuable if it is worth more than this many times its fee. Former members should not keep it for a week.
 const VALUABLE_FEES: u64 = 1_000;
 
@@ -24,9 +26,9 @@ impl Params {
         (vault / self.pool_coins).max(MIN_PIECE)
     }
 
-    /// The least that a further output must hold, if it is made at this rate.
+    /// The least that a further output must hold, if it is made at this rate. No deposit has paid for smaller ones.
     pub(super) fn worth_making(&self, rate: FeeRate) -> Amount {
-        rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES) * MIN_WORTH + self.min_deposit
+        rate.of(Size::CHANGE_VBYTES + Size::INPUT_VBYTES) * PIECE_WORTH + self.min_deposit
     }
 }
 
@@ -49,6 +51,11 @@ impl Bounds {
     /// The same, but the reserve keeps this much more.
     pub(super) fn leaving(self, kept: Amount) -> Self {
         Self { budget: self.budget.checked_sub(kept).unwrap_or_default(), ..self }
+    }
+
+    /// A larger coin is a giant: it holds several pieces that are worth making.
+    pub(super) fn largest_in_shape(&self) -> Amount {
+        self.piece.max(self.least_output) * GIANT_PIECES
     }
 
     pub(super) fn is_valuable(&self, coin: &Coin) -> bool {

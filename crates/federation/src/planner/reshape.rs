@@ -35,9 +35,6 @@ const MAX_RESHAPES_PER_REVIEW: usize = 48;
 const FREE_PERCENT: u64 = 45;
 /// A held coin must be worth this many times a move of its own, or spam would drain the reserve cheaply.
 pub(super) const MOVE_WORTH: u64 = 4;
-/// A coin of more pieces than this is a giant. A split into two costs so much for each new coin that an owner who left
-/// the vault in steps would cost the reserve more than it had paid.
-const GIANT_PIECES: u64 = 3;
 /// Unsettled reshapes fill this many blocks beyond `confirmation_depth`, so that the ledger limits a sweep, and not settlement.
 const WINDOW_BLOCKS: u64 = 2;
 /// A lack of coins hurries only a key that holds one part in this many of the vault. Dust would help no request, and
@@ -85,13 +82,13 @@ impl State {
         due
     }
 
-    /// What the active key has in coins of more than three pieces, what in coins of less than half a piece, and half of its
+    /// What the active key has in giants, what in coins of less than half a piece, and half of its
     /// value. Arriving coins count as in shape until they settle. It passes over twice `pool_coins` coins at most.
     fn misshapen(&self, pool: &Pool) -> (Amount, Amount, Amount) {
-        let piece = self.piece();
+        let bounds = self.bounds(Amount::MAX_MONEY);
         let from = |least| pool.smallest_from(least).map(|coin| coin.amount).sum::<Amount>();
-        let giants = from(piece * GIANT_PIECES + Amount::ONE_SAT);
-        (giants, pool.value() - from(piece / 2), (pool.value() + self.arriving_value()) / 2)
+        let giants = from(bounds.largest_in_shape() + Amount::ONE_SAT);
+        (giants, pool.value() - from(bounds.piece / 2), (pool.value() + self.arriving_value()) / 2)
     }
 
     fn draft_reshape(&self, work: Work) -> Option<Draft> {
@@ -172,7 +169,7 @@ impl State {
         let is_due = |coin: &Coin| is_time || bounds.is_valuable(coin);
         // A giant that has to stay funds one payout, so the other coins keep their own share free.
         let giant =
-            pool.largest_first().next().map(|it| it.amount).filter(|it| *it > bounds.piece * GIANT_PIECES);
+            pool.largest_first().next().map(|it| it.amount).filter(|it| *it > bounds.largest_in_shape());
         let its_share = giant.unwrap_or_default() / 100 * (100 - FREE_PERCENT);
         let beside =
             Bounds { max_value: bounds.max_value.checked_sub(its_share).unwrap_or_default(), ..bounds };
@@ -283,7 +280,7 @@ impl State {
 
 /// Largest first, without those that are too large to borrow.
 fn giants(pool: &Pool, bounds: Bounds) -> impl Iterator<Item = Coin> {
-    pool.largest_to(bounds.max_value).take_while(move |coin| coin.amount > bounds.piece * GIANT_PIECES)
+    pool.largest_to(bounds.max_value).take_while(move |coin| coin.amount > bounds.largest_in_shape())
 }
 
 /// Largest first.

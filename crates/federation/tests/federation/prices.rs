@@ -349,3 +349,32 @@ fn a_whale_who_leaves_only_crumbs_makes_nobody_pay_the_highest_rate() {
     let answer = world.ask(&request);
     assert!(matches!(answer, Some(Event::Accepted { parts: 2, .. })), "{answer:?}");
 }
+
+#[test]
+fn a_deposit_pays_at_most_a_thousandth_for_its_pieces_and_the_reserve_pays_nothing() {
+    for rate in [1, 20, 200, 499] {
+        let params = Params {
+            fee_cover_percent: 125,
+            min_deposit: sats(40_000),
+            pool_coins: 5_000,
+            ..Params::default()
+        };
+        let mut world = World::unfounded(params, 0);
+        world.market = FeeRate::per_vb(rate);
+        world.finish_ceremony();
+        world.pay(&world.address(0), &[600_000; 100], Some(Memo::Reserve));
+        world.settle();
+        let (reserve, quoted) = (world.state.reserve(), world.state.deposit_fee(sats(2 * BTC)));
+        world.pay(&world.address(0), &[2 * BTC], Some(Memo::Account(world.account())));
+        for market in [rate, 1] {
+            world.market = FeeRate::per_vb(market);
+            world.advance(10);
+            world.wait(40_000);
+            world.advance(30);
+            assert!(world.planned().count() > 0 && world.state.reserve() >= reserve, "{rate}, then {market}");
+        }
+        let fee = sats(2 * BTC - world.balance(world.account()));
+        assert!(fee == quoted && fee <= sats(36_250 + 2 * BTC / 1_000), "{fee} at {rate}");
+        assert!(fee <= world.state.params().max_deposit_fee(sats(2 * BTC)));
+    }
+}

@@ -30,6 +30,9 @@ async fn a_depositor_pays_the_quoted_price_once_its_deposit_is_available() -> Re
     let (young, quote) = (gateway.account(&account).await?, gateway.quote(&to, amount).await?);
     let deposit = gateway.deposits(&DepositQuery::default()).await?.items.remove(0);
     assert!(deposit.fee > Amount::ZERO && deposit.fee == gateway.status().await?.deposit_fee);
+    assert_eq!(gateway.deposit_quote(paid).await?.fee, deposit.fee);
+    let large = gateway.deposit_quote(Amount::MAX_MONEY).await?;
+    assert!(deposit.fee < large.fee && large.fee < large.max_fee);
     assert_eq!((deposit.amount, young.balance, young.available), (paid, paid - deposit.fee, Amount::ZERO));
     assert_eq!(verdict(&ask(Some(quote.max_fee)).await.0), "422 not_available");
 

@@ -17,8 +17,8 @@ const NAMES: [&str; 5] = ["alice", "bob", "carol", "dave", "erin"];
 const PORTS_EACH: usize = 5;
 pub const RECIPIENT: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
-/// What the first deposit of 1,000,000 sat leaves, once it has paid for its input and ten pieces.
-pub const FIRST_BALANCE: u64 = 1_000_000 - deposit_fee(10 * 101);
+/// What the first deposit of 1,000,000 sat leaves, once it has paid for its input, and a thousandth for its pieces.
+pub const FIRST_BALANCE: u64 = 1_000_000 - deposit_fee(0) - 1_000;
 
 /// The same in a federation that an earlier release has founded.
 fn first_balance() -> u64 {

@@ -99,10 +99,12 @@ pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
         // The vault holds no less than the deposit, or than what is left of the opening balances.
         let vault = history.opening.total().to_sat().saturating_sub(debited).max(amount.to_sat());
         let piece = (vault / params.pool_coins).max(LEAST_PIECE);
-        let pieces = most.of(amount.to_sat() * PIECE_VBYTES / piece).min(amount / 20);
+        let pieces = most.of(amount.to_sat() * PIECE_VBYTES / piece);
         let [least, most] = [(least, Amount::ZERO), (most, pieces)].map(|(rate, pieces)| {
             let input = rate.max(params.max_fee_rate / 10).of(INPUT_VBYTES);
-            paid.unwrap_or(cover(params, input + pieces).min(amount))
+            paid.unwrap_or(
+                cover(params, input + pieces).min(cover(params, input) + amount / 1_000).min(amount),
+            )
         });
         (!(least..=most).contains(&fee))
             .then(|| format!("deposit {outpoint} is charged {fee}, not {least} to {most}"))
