@@ -191,6 +191,7 @@ class Facts(Record):
         """What each settled deposit's fate must be, from the chain alone."""
         deposits, take_memos = [], {script for script, number in self.number_of.items() if not number}
         owner_of = {each["sequence"]: each["address"] for each in self.openings}
+        tips = {event["number"]: event["tip"] for event in self.happened("address_opened")}
         for height, transaction in self.mined:
             if height not in self.settled_at or self.is_ours(transaction):
                 continue
@@ -199,7 +200,8 @@ class Facts(Record):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
                 number = self.number_of[script]
-                memo, unowned = (owner_of.get(number), "no_memo") if number else owners[vout]
+                owner = owner_of.get(number) if tips.get(number, 0) < height else None
+                memo, unowned = (owner, "no_memo") if number else owners[vout]
                 reason = self.hold_reason(transaction, vout, height, memo, unowned)
                 if reason or memo != "reserve":
                     place = {"txid": transaction.txid, "vout": vout, "epoch": epoch["epoch"], "number": number, "height": height}

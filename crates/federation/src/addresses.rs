@@ -5,15 +5,17 @@
 //!
 //! P3: members watch every opened number, and a vote on a block counts only if it was scanned for all that is watched.
 //! So an opening that changes that voids the pending votes. To keep this rare, the watched numbers grow in steps.
+//! They stay a step ahead, so that a payment to a number that is not open yet is seen, and held.
 
 use std::fmt;
 
 use bitcoin::{Amount, Script, ScriptBuf};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Event, Key, Request, State,
+    Event, Height, Key, Request, State,
     withdrawals::{Deferral, Refusal, Rejection},
 };
 
@@ -61,6 +63,16 @@ pub(crate) fn owner_in(script: &Script) -> Option<Key> {
     script.as_bytes().strip_prefix(OPENING_PREFIX)?.try_into().ok().map(Key)
 }
 
+/// The ledger's tip at each recent opening, by the first number that was opened at it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct OpeningTips(#[serde(deserialize_with = "crate::decode_map")] OrdMap<AddressNumber, Height>);
+
+impl OpeningTips {
+    fn of(&self, number: AddressNumber) -> Option<Height> {
+        self.0.range(..=number).next_back().map(|(_, tip)| *tip)
+    }
+}
+
 impl State {
     /// How many addresses have been opened, which is the last one's number.
     pub fn opened_addresses(&self) -> u32 {
@@ -70,6 +82,21 @@ impl State {
     /// The account that payments to this address are credited to, once it is opened.
     pub fn owner_of(&self, number: AddressNumber) -> Option<Key> {
         self.accounts.owner(number.0)
+    }
+
+    /// Whom a payment to this address at this height is for. Anyone who sees a paid address could open it, so an opening
+    /// claims nothing that was mined before it.
+    pub(crate) fn owner_at(&self, number: AddressNumber, height: Height) -> Option<Key> {
+        self.owner_of(number).filter(|_| self.opening_tips.of(number).is_none_or(|tip| tip < height))
+    }
+
+    /// Drops the tips at which no block can settle again.
+    pub(crate) fn forget_old_openings(&mut self) {
+        while let Some(&(number, tip)) = self.opening_tips.0.get_min()
+            && self.settled_height().since(tip) > self.params.reorg_memory_blocks
+        {
+            self.opening_tips.0.remove(&number);
+        }
     }
 
     /// The price of an opening that can be accepted.
@@ -96,15 +123,14 @@ impl State {
             self.settlement.has_stepped = true;
         }
         self.accounts.open_address(owner);
-        self.emit(Event::AddressOpened {
-            request,
-            owner,
-            number: AddressNumber(self.opened_addresses()),
-            fee,
-        });
+        let (number, tip) = (AddressNumber(self.opened_addresses()), self.tip());
+        if self.opening_tips.of(number) != Some(tip) {
+            self.opening_tips.0.insert(number, tip);
+        }
+        self.emit(Event::AddressOpened { request, owner, number, fee, tip });
     }
 
     fn needs_a_step(&self) -> bool {
-        self.opened_addresses() >= self.settlement.watched_addresses
+        self.opened_addresses() + self.params.address_step as u32 >= self.settlement.watched_addresses
     }
 }

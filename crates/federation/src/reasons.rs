@@ -70,7 +70,7 @@ pub enum HoldReason {
     Late,
     /// It paid a key that had not been activated when its block settled.
     Early,
-    /// Its transaction has no memo, or its address has not been opened.
+    /// Its transaction has no memo, or its address was not open when it was mined.
     NoMemo,
     /// It is below `min_deposit`.
     Dust,

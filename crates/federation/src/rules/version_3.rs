@@ -1,16 +1,17 @@
 //! Takes over a snapshot that version 3 of the rules has left. It must accept every one, since the vote is final by then.
 
-use crate::{RULES, State, Term};
+use crate::{RULES, State, Term, addresses::OpeningTips};
 
-/// The snapshot in today's encoding, which is still the same, unless it is damaged.
+/// The snapshot in today's encoding, which has one more field at its end.
 pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
-    Some(snapshot.to_vec())
+    Some([snapshot, &crate::encode(&OpeningTips::default())].concat())
 }
 
-/// Drops the votes that today's rules would not have counted.
+/// Drops the votes that today's rules would not have counted, and watches a step ahead.
 pub(crate) fn take_over(mut state: State) -> State {
     // Memos are now read otherwise, so members might never rebuild the chunks that they have voted for.
     state.settlement.forget_agreed_blocks();
+    state.settlement.watched_addresses += state.params.address_step as u32;
     // A cut may have dropped their approvals once, and those that they still lack no longer count.
     if state.term() > Term(0) {
         state.motions.void_all();

@@ -64,7 +64,7 @@ fn an_opening_is_made_once_at_its_quote_and_a_bad_one_changes_nothing() {
     for (request, due) in bad {
         assert!(matches!(world.ask(&request), Some(Event::Refused { reason, .. }) if reason == due));
     }
-    assert_eq!((world.state.opened_addresses(), world.state.watched().addresses), (0, 0));
+    assert_eq!((world.state.opened_addresses(), world.state.watched().addresses), (0, 256));
     let request = opening(&mut world, &me);
     assert!(world.ask(&request).is_some() && world.ask(&request).is_none());
     assert_eq!([0, 1, 2].map(|number| world.state.owner_of(AddressNumber(number))), [None, Some(me), None]);
@@ -76,7 +76,7 @@ fn only_an_opened_address_credits_its_owner_and_no_memo_changes_that() {
     let mut world = world();
     let (owner, (_, other)) = (open(&mut world), world.stranger());
     let to = |number, amount| TxOut { value: sats(amount), script_pubkey: script(&world, 0, number) };
-    let mut outputs = vec![to(1, 50_000), to(1, 900), to(-1, 60_000), to(2, 70_000), to(5, 80_000)];
+    let mut outputs = vec![to(1, 50_000), to(1, 900), to(-1, 60_000), to(2, 70_000), to(9, 80_000)];
     outputs.push(TxOut { value: sats(40_000), script_pubkey: world.address(0) });
     outputs.push(TxOut { value: sats(0), script_pubkey: Memo::Account(other).script() });
     world.send(outputs);
@@ -100,7 +100,7 @@ fn a_step_voids_pending_votes_and_the_next_waits_for_a_block() {
     assert!(matches!(world.ask(&fifth), Some(Event::AddressOpened { .. })));
     world.pay(&script(&world, 0, 5), &[50_000], None);
     world.settle();
-    assert_eq!((world.balance(owner), world.state.watched().addresses), (50_000, 8));
+    assert_eq!((world.balance(owner), world.state.watched().addresses), (50_000, 12));
 }
 
 /// Anyone can pay a number before it is watched. Settlement would stop for good if that changed a wanted chunk.
@@ -108,7 +108,7 @@ fn a_step_voids_pending_votes_and_the_next_waits_for_a_block() {
 fn a_block_that_was_agreed_before_a_step_settles_as_it_was_agreed() {
     let mut world = world();
     let [owner, ..] = [(); 4].map(|()| open(&mut world));
-    world.pay(&script(&world, 0, 5), &[60_000], None);
+    world.pay(&script(&world, 0, 9), &[60_000], None);
     world.pay(&script(&world, 0, 1), &[50_000], None);
     (0..world.state.params().confirmation_depth).for_each(|_| world.mine());
     world.post_reports();
@@ -187,4 +187,31 @@ fn heirs_move_a_late_deposit_to_a_numbered_address_and_its_owner_gets_it() {
     assert!(planned.signer == Epoch(0) && planned.is_signed_by(&world.signatures(&planned).unwrap()));
     world.advance(20);
     assert_eq!(world.balance(owner), BTC);
+}
+
+#[test]
+fn a_payment_that_was_mined_before_its_opening_is_held() {
+    let mut world = world();
+    world.pay(&script(&world, 0, 1), &[50_000], None);
+    world.settle();
+    let first = open(&mut world);
+    world.pay(&script(&world, 0, 2), &[60_000], None);
+    world.advance(1);
+    let thief = open(&mut world);
+    world.state = world.state.restore(&world.state.snapshot()).unwrap();
+    world.pay(&script(&world, 0, 2), &[70_000], None);
+    world.settle();
+    assert_eq!(held(&world), [(50_000, HoldReason::NoMemo), (60_000, HoldReason::NoMemo)]);
+    assert_eq!((world.balance(first), world.balance(thief)), (0, 70_000));
+}
+
+/// The log, and so any rule, sees the same as when an owner opens an address and then pays it.
+#[test]
+#[should_panic(expected = "a stranger has it")]
+fn known_bug_388_a_payment_that_waits_in_the_mempool_goes_to_no_stranger() {
+    let mut world = world();
+    world.pay(&script(&world, 0, 1), &[50_000], None);
+    let thief = open(&mut world);
+    world.settle();
+    assert_eq!(world.balance(thief), 0, "a stranger has it");
 }

@@ -521,7 +521,13 @@ fn a_sweep_keeps_of_an_old_sheet_only_the_page_of_an_opening() {
     add(
         &mut index,
         1,
-        &[Event::AddressOpened { request, owner, number: AddressNumber(1), fee: Amount::ZERO }],
+        &[Event::AddressOpened {
+            request,
+            owner,
+            number: AddressNumber(1),
+            fee: Amount::ZERO,
+            tip: Default::default(),
+        }],
     );
     add(&mut index, 2, &[]);
 

@@ -316,7 +316,9 @@ fn check_chain(history: &History, ledger: &Ledger, terms: &Terms, log: &Log, fou
                 };
             let by_address = (0..transaction.output.len()).filter_map(|vout| {
                 let number = watched_number(vout).filter(|number| *number > 0)?;
-                let owner = openings.owner(number, claim_to(vout).map_or(place, |claim| claim.place));
+                let (place, height) =
+                    claim_to(vout).map_or((place, height), |it| (it.place, it.deposit.height));
+                let owner = openings.owner(number, place, height);
                 Some((vout, owner.map_or(Fate::Held(HoldReason::NoMemo), Fate::Credited)))
             });
             for (vout, owner) in
@@ -343,7 +345,8 @@ fn check_chain(history: &History, ledger: &Ledger, terms: &Terms, log: &Log, fou
                     found.push(format!("our own output {coin} is taken for a deposit"));
                 } else if address.is_some_and(|it| {
                     it.number != claim.deposit.number.0
-                        || it.number > 0 && openings.owner(it.number, claim.place) != claim.deposit.account
+                        || it.number > 0
+                            && openings.owner(it.number, claim.place, decided_at) != claim.deposit.account
                 }) {
                     found.push(format!(
                         "deposit {coin} is taken for a payment to another address: {:?}",

@@ -10,8 +10,8 @@ use crate::History;
 
 #[derive(Default)]
 pub(super) struct Openings {
-    /// By number from 1: the place of the opening among the log's events, and the owner.
-    owners: Vec<(usize, Key)>,
+    /// By number from 1: the place of the opening among the log's events, the log's tip then, and the owner.
+    owners: Vec<(usize, Height, Key)>,
     /// The last number that was watched before anyone voted on each block. A block is mined before it is voted on, so
     /// this covers every address that was open when it was paid.
     by_block: HashMap<BlockHash, u32>,
@@ -21,20 +21,28 @@ pub(super) struct Openings {
 
 impl Openings {
     pub(super) fn of(history: &History, terms: &Terms) -> Self {
-        let (mut openings, mut watched, mut places) = (Self::default(), 0, 0..);
+        let (mut openings, mut watched, mut places) =
+            (Self::default(), history.genesis.charter.params.address_step as u32, 0..);
+        // No payment is held for a tip that no member has seen.
+        let mut highest_tip = history.genesis.charter.params.start_height;
         for block in &history.log {
             for entry in &block.entries {
+                if let Body::Statement(Statement::ShareProof { observation, .. }) = entry.body() {
+                    highest_tip = highest_tip.max(observation.tip);
+                }
                 let Body::Statement(Statement::Report(report)) = entry.body() else { continue };
+                highest_tip = highest_tip.max(report.observation.tip);
                 for vote in &report.blocks {
                     openings.by_block.entry(vote.hash).or_insert(watched);
                 }
             }
             for (event, place) in block.events.iter().zip(&mut places) {
                 match event {
-                    Event::AddressOpened { owner, .. } => {
-                        openings.owners.push((place, *owner));
-                        if openings.owners.len() > watched as usize {
-                            watched += terms.at(block.position).address_step as u32;
+                    Event::AddressOpened { owner, tip, .. } => {
+                        openings.owners.push((place, highest_tip.min(*tip), *owner));
+                        let step = terms.at(block.position).address_step as u32;
+                        if openings.owners.len() as u32 + step > watched {
+                            watched += step;
                         }
                     }
                     Event::BlockSettled { height, hash } => {
@@ -48,9 +56,10 @@ impl Openings {
         openings
     }
 
-    /// The owner of a number above 0, if it was opened before this place.
-    pub(super) fn owner(&self, number: u32, place: usize) -> Option<Key> {
-        self.owners.get(number as usize - 1).filter(|(opened, _)| *opened < place).map(|(_, owner)| *owner)
+    /// The owner of a number above 0, if it was opened before this place, and before a block at this height was mined.
+    pub(super) fn owner(&self, number: u32, place: usize, height: Height) -> Option<Key> {
+        let (opened, tip, owner) = self.owners.get(number as usize - 1)?;
+        (*opened < place && *tip < height).then_some(*owner)
     }
 
     /// Payments in this block must be found up to this number.

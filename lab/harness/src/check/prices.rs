@@ -179,7 +179,7 @@ pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
             Event::DepositReleased { account, .. } | Event::Disbursed { account, .. } => {
                 credited.insert(*account);
             }
-            Event::AddressOpened { request, owner, number, fee } => {
+            Event::AddressOpened { request, owner, number, fee, .. } => {
                 let [least, most] = [least, most].map(|rate| price(params, rate, request, 0, 0));
                 let most = most.min(request.max_fee.unwrap_or(params.withdrawal_fee));
                 if !(least..=most).contains(fee) {
