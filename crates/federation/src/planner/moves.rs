@@ -4,7 +4,8 @@
 //! Anyone can pay an old address for ever. So moves go apart from other coins, borrow nothing, and delay no retirement,
 //! and only valuable coins may take what the reserve needs for a handover.
 //!
-//! If former members spend one of a move's coins, it can never be mined, and P1 gives the rest to no other. So a valuable coin moves alone.
+//! If former members spend one of a move's coins, it can never be mined, and P1 gives the rest to no other. So each deposit
+//! moves alone, but for dust, and for small ones in a flood.
 
 use std::collections::BTreeMap;
 
@@ -16,14 +17,14 @@ use super::{
     reshape::RESHAPES_PER_REVIEW,
 };
 use crate::{
-    Epoch, FeeRate, Purpose, State,
+    Epoch, FeeRate, Planned, Purpose, State,
     coin::Coin,
     deposits::Place,
     transaction::{DUST, HOOK, Size},
-    vault::Flight,
 };
 
-/// With this many of a key's moves in flight, further coins share moves, so that a flood of deposits is no flood of transactions.
+/// A key gets this many moves of one coin for each ledger block, so that a flood of deposits is no flood of transactions.
+/// Further coins wait if they are valuable, and otherwise share moves.
 const MAX_LONE_MOVES: usize = 64;
 
 fn least_to_move(fee_rate: FeeRate) -> Amount {
@@ -64,12 +65,18 @@ impl State {
             }
         }
         for (signer, mut coins) in movable {
-            let is_its_move = |it: &&Flight| it.planned.is_best_effort() && it.planned.signer == signer;
-            for in_flight in self.vault.flights().filter(is_its_move).count().. {
+            let is_lone_move =
+                |it: &Planned| it.is_best_effort() && it.signer == signer && it.inputs.len() == 1;
+            let recent = self.vault.flights().filter(|it| it.planned.planned_tip >= self.tip());
+            for lone in recent.filter(|it| is_lone_move(&it.planned)).count().. {
+                let Some(first) = coins.first() else { break };
                 let bounds = self.bounds(Amount::MAX_MONEY);
-                let lean = self.beside_a_handover(bounds);
+                let (lean, is_valuable) = (self.beside_a_handover(bounds), bounds.is_valuable(first));
                 let is_alone =
-                    in_flight < MAX_LONE_MOVES && coins.first().is_some_and(|it| bounds.is_valuable(it));
+                    lone < MAX_LONE_MOVES && (is_valuable || first.amount >= self.params.min_deposit);
+                if is_valuable && !is_alone {
+                    break;
+                }
                 let next = || coins.iter().copied().take(if is_alone { 1 } else { coins.len() });
                 let valuable = || cut(next().take_while(|it| bounds.is_valuable(it)), bounds);
                 let Some(Cut { inputs, outputs }) = cut(next(), lean).or_else(valuable) else {
