@@ -30,9 +30,11 @@ impl State {
         self.vault.update(number, |flight| flight.published.signatures = Some(Arc::new(signatures)));
     }
 
-    /// Whether the log lacks this flight's signatures and needs them: it is a payout, or is stuck.
+    /// Whether the log lacks this flight's signatures and needs them: it is a payout or a move, or is stuck. No
+    /// retirement waits for a move, so its signers may have left when a reorganisation undoes it.
     pub fn wants_signatures(&self, flight: &Flight) -> bool {
-        flight.signatures().is_none() && (flight.planned.is_payout() || self.is_stuck(flight))
+        flight.signatures().is_none()
+            && (flight.planned.is_payout() || flight.planned.is_best_effort() || self.is_stuck(flight))
     }
 
     /// Whether the log wants the signatures of the flight with this number, and would look at this author's.

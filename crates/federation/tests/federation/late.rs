@@ -208,3 +208,19 @@ fn no_vote_covers_a_lost_deposit_and_none_is_on_time() {
     let covered = world.state.late_deposits(Height(u64::MAX)).count();
     assert_eq!((covered, world.state.late_deposits_on_time()), (0, 0));
 }
+
+#[test]
+fn a_move_that_is_undone_after_its_signers_have_left_keeps_its_signatures() {
+    let mut world = rotated();
+    pay_late(&mut world, 1);
+    world.advance(SEASONING + world.state.params().confirmation_depth);
+    let (fork, planned) = (world.tip(), world.planned().next_back().unwrap().clone());
+    let signatures = world.signatures(&planned).unwrap();
+    world.say(4, federation::Statement::Signed { number: planned.number, signatures });
+    world.settle();
+    world.reorganise(world.tip().since(fork) as usize);
+    world.advance(8);
+    world.resume(fork);
+    let flight = world.state.vault().flight(planned.number).unwrap();
+    assert!(planned.is_best_effort() && flight.orphaned && flight.signed().is_some());
+}

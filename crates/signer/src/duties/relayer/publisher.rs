@@ -1,4 +1,4 @@
-//! Puts the signatures of every payout, and of whatever is stuck, on the log. There they outlast any member, and
+//! Puts the signatures of every payout and move, and of whatever is stuck, on the log. There they outlast any member, and
 //! sponsors find them. Their maker posts at once, and other holders by waves.
 
 use std::collections::{BTreeMap, BTreeSet};
