@@ -14,14 +14,10 @@ use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::{
-    Body, CeremonyId, Entry, Epoch, Event, Key, KeyId, MemberSet, Position, Purpose, State, Statement,
-    Uptime,
-    books::signed,
+    Body, CeremonyId, Entry, Epoch, Event, Key, KeyId, MemberSet, Position, State, Statement, Uptime,
     ceremony::{AbortReason, Bequest, Ceremony, Phase},
     deposits::{Deposit, Held, HoldReason, Place},
     epochs::EpochRecord,
-    governance::Objection,
-    vault::Flight,
 };
 
 /// The id of the first bequest. Ceremonies that make keys stay below it, since each takes a vote.
@@ -154,9 +150,9 @@ impl State {
         }
     }
 
-    /// Whether this deposit's own coin lies under such a key.
+    /// Whether this deposit's own coin lies under such a key, or its money is written off.
     pub(crate) fn has_lost_coin(&self, held: &Held) -> bool {
-        held.coin().is_some() && self.is_forfeited(held.key)
+        held.place == Place::Lost || held.coin().is_some() && self.is_forfeited(held.key)
     }
 
     /// Whether a deposit that is held for this reason lies under a forfeited key. Of dust there may be no record.
@@ -289,43 +285,12 @@ impl State {
         }
     }
 
-    /// Says why a key cannot be forfeited now. Nothing may lie under it but held deposits, since a forfeit is final.
-    pub(crate) fn check_forfeit(&self, epoch: Epoch) -> Result<(), Objection> {
-        let record = self.epoch(epoch).filter(|_| self.key_state(epoch) == KeyState::AwaitingBequest);
-        let record = record.ok_or(Objection::NotForfeitable(epoch))?;
-        let is_needed = |flight: &Flight| {
-            flight.planned.destination == epoch || flight.planned.signer == epoch && !flight.is_recallable()
-        };
-        let is_emptied = self.vault.pool(epoch).is_none()
-            && !self.young_tallies().contains_key(&epoch)
-            && !self.vault.flights().any(is_needed)
-            && !self
-                .vault
-                .orphaned_coins()
-                .any(|(its, coin)| *its == epoch && !self.vault.is_abandoned(&coin.outpoint.txid))
-            && self.seasons_until(record.last_spend_height).is_none()
-            && !self.is_halted();
-        if is_emptied { Ok(()) } else { Err(Objection::NotEmptied(epoch)) }
-    }
-
-    /// The moves that its holders never signed are called off, and the reserve gets their fees back.
-    pub(crate) fn forfeit(&mut self, epoch: Epoch) {
+    /// Ends all attempts to pass this key on.
+    pub(crate) fn give_up_key(&mut self, epoch: Epoch) {
         if self.running_bequest().is_some_and(|running| running.epoch == epoch) {
             self.abort_bequest(AbortReason::Vote);
         }
-        let moves = self.vault.flights().filter(|flight| flight.planned.signer == epoch);
-        let moves: Vec<_> = moves.map(|flight| Arc::clone(&flight.planned)).collect();
-        for planned in &moves {
-            let Purpose::Move { deposits, .. } = &planned.purpose else {
-                unreachable!("the motion was checked")
-            };
-            self.vault.land(&planned.txid);
-            self.reserve += signed(planned.cost());
-            deposits.iter().for_each(|deposit| self.held.all[deposit].place = Place::Apart);
-        }
-        self.vault.end_landings();
         self.replace_sharing(epoch, RetiredKey { is_forfeited: true, ..RetiredKey::default() });
-        self.emit(Event::Forfeited { epoch, cancelled: moves.iter().map(|planned| planned.txid).collect() });
     }
 
     /// Puts back the committees that a snapshot leaves out. `None` if the snapshot is damaged.
@@ -340,15 +305,5 @@ impl State {
         let mut named =
             self.bequests.keys.values().filter_map(|key| key.bequeathed_in).chain(self.bequests.running);
         (named.all(|id| self.ceremony(id).is_some()) && self.bequests().all(|it| it.is_whole())).then_some(())
-    }
-}
-
-impl Flight {
-    /// Whether it is a move that the log has seen neither signed nor mined, and that nothing builds on.
-    fn is_recallable(&self) -> bool {
-        matches!(self.planned.purpose, Purpose::Move { parent: None, .. })
-            && self.given == 0
-            && !self.orphaned
-            && self.signatures().is_none()
     }
 }

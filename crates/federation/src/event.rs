@@ -185,11 +185,21 @@ pub enum Event {
     BequestFailed { epoch: Epoch, reason: AbortReason, failed: Vec<String> },
     /// The heirs have proven their shares, and sign for this key from now on. The `liars` were caught on the way.
     Inherited { epoch: Epoch, heirs: Epoch, liars: Vec<String> },
-    /// The custodians have given up a retired epoch's key, and with it these moves. Deposits to it are lost.
+    /// The custodians have given up a retired epoch's key, and with it these transactions. Deposits to it are lost.
     Forfeited {
         epoch: Epoch,
         #[schema(value_type = Vec<String>)]
         cancelled: Vec<Txid>,
+        /// What the reserve gets back: their costs, and those of the moves that had reached this key. Events of rules 3 lack this.
+        #[schema(value_type = u64, required = false)]
+        refund: Amount,
+    },
+    /// The custodians have given up a move that cannot be mined. Its deposits are lost, and the reserve gets its cost back.
+    MoveAbandoned {
+        #[schema(value_type = String)]
+        txid: Txid,
+        #[schema(value_type = u64)]
+        refund: Amount,
     },
 }
 

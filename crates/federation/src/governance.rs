@@ -98,7 +98,7 @@ pub enum Objection {
     NoKey(Key),
     #[error("no such payout is in flight")]
     NoPayout,
-    #[error("no such deposit is lost and still waited for")]
+    #[error("no such deposit is lost and still waited for, and no such move is stuck")]
     NotLost,
     #[error("nothing is disbursed or released during a halt")]
     Halted,
@@ -247,9 +247,10 @@ impl State {
                 let flight = self.vault.flight_of(txid);
                 require(flight.is_some_and(|flight| flight.holds_back_payouts()), Objection::NoPayout)
             }
-            Action::Abandon { txid } => {
-                require(self.vault.lost_deposits().any(|lost| lost == txid), Objection::NotLost)
-            }
+            Action::Abandon { txid } => require(
+                self.is_stuck_move(txid) || self.vault.lost_deposits().any(|lost| lost == txid),
+                Objection::NotLost,
+            ),
             Action::Disburse { amount, .. } => {
                 require(!self.is_halted(), Objection::Halted)?;
                 let most = self.disbursable();
@@ -337,6 +338,7 @@ impl State {
             Action::ReleaseDust(all) => all.iter().for_each(|dust| self.release_dust(dust)),
             Action::Forfeit { epoch } => self.forfeit(epoch),
             Action::Pass { txid } => self.pass(txid),
+            Action::Abandon { txid } if self.is_stuck_move(&txid) => self.abandon_move(txid),
             Action::Abandon { txid } => self.abandon(txid),
             Action::Disburse { account, amount } => self.disburse(account, amount),
             Action::Amend(amendment) => {

@@ -34,6 +34,7 @@ pub enum Action {
     /// Lets later payouts pass one that cannot be signed or mined: P4's one exception.
     Pass { txid: Txid },
     /// Stops waiting for a deposit that a deep reorganisation took away, and for all of ours that descends from it.
+    /// Or it writes off a stuck move, with its deposits.
     Abandon { txid: Txid },
     /// Ends the volume, and opens the next with other replicas, parameters or rules. It may also start a ceremony.
     Amend(Arc<Amendment>),

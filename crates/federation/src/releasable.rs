@@ -33,7 +33,7 @@ impl Releasable<'_> {
             Place::Apart => {
                 epoch == state.active_epoch() && !state.vault.is_orphan(&held.deposit.outpoint.txid)
             }
-            Place::Moving => false,
+            Place::Moving | Place::Lost => false,
             Place::Vault(txid) => {
                 // No epoch waits for a move or its trail, so those can reach a key that former members can sign for.
                 let may_be_frozen = state.is_retired(epoch) || held.carriers().nth(1).is_some();

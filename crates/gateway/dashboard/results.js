@@ -42,7 +42,7 @@ export const RESULTS = {
     row(`Deposit of ${coins(it.amount)}`, standing(it, it.status === "credited" ? "Its credit stands." : "It is still held."), [
       ["Output", link(`${it.txid}:${it.vout}`)],
       ["Account", it.account && link(it.account)],
-      ["Held as", it.reason && words(it.reason) + (it.lost ? ", and lost: its key is forfeited" : "")],
+      ["Held as", it.reason && words(it.reason) + (it.lost ? ", and lost: its key is forfeited, or its move abandoned" : "")],
       ["Address", `number ${it.number} of epoch ${it.epoch}`],
       ["Block", number(it.height)],
       ["Fee", coins(it.fee)],

@@ -120,7 +120,7 @@ pub struct Reserves {
     pub unsettled: Tally,
     /// Held deposits.
     pub held: Tally,
-    /// Deposits to forfeited keys. They are neither assets nor liabilities, and `held` leaves them out.
+    /// Deposits under forfeited keys, or in abandoned moves. They are neither assets nor liabilities, and `held` leaves them out.
     #[serde(default)]
     pub lost: Tally,
     /// The sum of those three.

@@ -17,6 +17,7 @@ use crate::{
     Event, Height, State,
     books::{Tally, signed},
     coin::Coin,
+    deposits::Place,
     vault::Flight,
 };
 
@@ -116,8 +117,11 @@ impl State {
             set_aside.chain(held).chain(arriving).filter(is_lost).map(|coin| coin.amount).sum();
         // The books count a payment as a coin while it is in flight, and as no longer owed once it has settled.
         let unpaid: Amount = stranded().map(|flight| flight.planned.paid()).sum();
-        let unowed =
-            self.held_deposits().map(|held| &held.deposit).filter(|it| lost.contains(&it.outpoint.txid));
+        let unowed = self
+            .held_deposits()
+            .filter(|held| held.place != Place::Lost)
+            .map(|held| &held.deposit)
+            .filter(|it| lost.contains(&it.outpoint.txid));
         (coins + unpaid).checked_sub(unowed.map(|it| it.amount - it.fee).sum()).unwrap_or_default()
     }
 }

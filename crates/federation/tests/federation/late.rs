@@ -224,3 +224,48 @@ fn a_move_that_is_undone_after_its_signers_have_left_keeps_its_signatures() {
     let flight = world.state.vault().flight(planned.number).unwrap();
     assert!(planned.is_best_effort() && flight.orphaned && flight.signed().is_some());
 }
+
+#[test]
+fn a_vote_writes_off_a_move_that_is_not_mined_and_it_counts_once_if_it_is_after_all() {
+    let mut world = rotated();
+    world.bequeath();
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    let before = world.state.books();
+    pay_late(&mut world, 1);
+    world.advance(SEASONING + world.state.params().confirmation_depth);
+    let planned = world.planned().next_back().unwrap().clone();
+    let abandon = Action::Abandon { txid: planned.txid };
+    assert!(world.state.check_motion(&world.motion(abandon.clone())).is_err());
+    world.mempool.clear();
+    world.advance(20);
+    world.vote(abandon);
+    world.advance(20);
+    let books = world.state.books();
+    assert_eq!((books.assets(), books.reserve), (before.assets(), before.reserve));
+    assert_eq!((books.lost.count, books.held.count, world.state.vault().flights().count()), (1, 0, 0));
+    assert!(world.state.recount() && world.state.settled_coins().all(|(_, coin)| coin != planned.inputs[0]));
+
+    world.mine_these(vec![planned.unsigned()]);
+    world.advance(20);
+    assert_eq!((world.state.books().held.count, released(&world)), (1, 0));
+}
+
+#[test]
+fn a_key_that_a_slow_move_has_reached_after_its_holders_left_can_be_forfeited() {
+    let mut world = rotated();
+    world.unsigned.insert(Epoch(0));
+    pay_late(&mut world, 2);
+    world.advance(20);
+    world.rotate(8..12);
+    world.advance(50);
+    world.unsigned = [Epoch(1)].into();
+    world.advance(30);
+    assert!(world.state.books().frozen_held.to_sat() > AMOUNT);
+    world.vote(Action::ReleaseLate(Height(u64::MAX)));
+    world.vote(Action::Forfeit { epoch: Epoch(1) });
+    world.advance(20);
+    let books = world.state.books();
+    assert_eq!((books.lost.count, books.held.count, books.frozen_held.to_sat()), (2, 0, 0));
+    assert_eq!((released(&world), world.state.vault().flights().count()), (0, 0));
+    assert!(world.state.recount());
+}

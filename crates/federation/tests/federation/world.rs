@@ -244,10 +244,7 @@ impl World {
                 Event::ReserveFunded { deposit } => (deposit.amount, sats(0)),
                 Event::Disbursed { amount, .. } => (sats(0), *amount),
                 Event::Planned { transaction } => (sats(0), transaction.cost()),
-                Event::Forfeited { cancelled, .. } => (
-                    cancelled.iter().map(|it| before.vault().flight_of(it).unwrap().planned.cost()).sum(),
-                    sats(0),
-                ),
+                Event::Forfeited { refund, .. } | Event::MoveAbandoned { refund, .. } => (*refund, sats(0)),
                 Event::CoinLeft { coin, .. } => (sats(0), coin.amount),
                 _ => continue,
             };

@@ -76,7 +76,7 @@ fn why_unmoved(state: &State, held: &Held, least: Amount) -> Option<(Epoch, &'st
     let (epoch, age) = (record.epoch, state.settled_height().since(held.deposit.height));
     let is_overdue = state.settled_height().since(held.usable_from) > MOVE_BLOCKS;
     let why = match (held.place, state.key_state(epoch)) {
-        (Place::Vault(_), _) => None,
+        (Place::Vault(_) | Place::Lost, _) => None,
         _ if state.vault().is_orphan(&held.deposit.outpoint.txid) => None,
         (_, KeyState::Forfeited) => (age < NOTICE_BLOCKS).then_some("its key is forfeited"),
         (Place::Apart, _) if held.deposit.amount < least => {

@@ -190,7 +190,7 @@ fn summary(action: &Action, today: &Committee) -> String {
         Action::ReleaseDust(all) => format!("Credit held dust: {}", all.len()),
         Action::Forfeit { epoch } => format!("Give up the key of epoch {epoch}"),
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
-        Action::Abandon { txid } => format!("Stop waiting for the lost deposit {txid}"),
+        Action::Abandon { txid } => format!("Stop waiting for the lost deposit or move {txid}"),
         Action::Disburse { account, amount } => {
             format!("Pay {} sat from the reserve to {}", amount.to_sat(), AccountName(*account))
         }

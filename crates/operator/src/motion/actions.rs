@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{OutPoint, Txid};
 use federation::governance::{Action, MAX_RELEASES, Objection};
 use federation::vault::Flight;
-use federation::{Card, Committee, Height, Key, State};
+use federation::{Card, Committee, Height, Key, Planned, State};
 
 const NOT_FOUNDED: &str = "the founding ceremony has not finished";
 
@@ -109,6 +109,9 @@ pub async fn check_lost(state: &State, txid: Txid, ledger: Option<&str>) -> Resu
         "your ledger node is behind, at {tip} of {}, so it cannot tell",
         state.tip()
     );
+    if let Some(flight) = vault.flight_of(&txid) {
+        return check_dead(&flight.planned, &ledger).await;
+    }
     let free = vault.orphaned_coins().map(|(_, coin)| coin.outpoint);
     let held = state.held_deposits().map(|held| held.deposit.outpoint);
     // Only with too little seasoning has any of our transactions spent it.
@@ -129,6 +132,18 @@ pub async fn check_lost(state: &State, txid: Txid, ledger: Option<&str>) -> Resu
         );
     }
     Ok("your ledger node does not have it".into())
+}
+
+/// Fails unless another transaction has spent one of this move's coins, in a block of this ledger node.
+async fn check_dead(planned: &Planned, ledger: &chain::Client) -> Result<String> {
+    for coin in &planned.inputs {
+        if ledger.get_tx_out(coin.outpoint, false).await?.is_none() {
+            let own = ledger.get_tx_out(OutPoint::new(planned.txid, 0), false).await?;
+            ensure!(own.is_none(), "your ledger node has this move in a block");
+            return Ok(format!("another transaction has spent {}", coin.outpoint));
+        }
+    }
+    bail!("your ledger node has all its coins, so it can still be mined")
 }
 
 /// Fails if this ledger node lacks the block that a resume would go on from.

@@ -197,7 +197,7 @@ pub(super) fn describe(motion: &Motion) -> String {
             format!("Give up the key of epoch {epoch}, and all deposits to it, for good")
         }
         Action::Pass { txid } => format!("Let later payouts pass payout {txid}"),
-        Action::Abandon { txid } => format!("Stop waiting for lost deposit {txid}"),
+        Action::Abandon { txid } => format!("Stop waiting for lost deposit or move {txid}"),
         Action::Disburse { account, amount } => {
             format!("Pay {} from the reserve to account {}", sat(amount.to_sat()), AccountName(*account))
         }

@@ -8,6 +8,7 @@ use client::{
     words::{date, names, sat, word},
 };
 use federation::books::Tally;
+use federation::deposits::Place;
 use federation::governance::{Action, Motion};
 use federation::{Basis, Card, Committee, Digest, Key, State, Timestamp};
 use serde::Serialize;
@@ -151,6 +152,12 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
             ]
         }
         Action::Forfeit { epoch } => forfeit(state, *epoch),
+        Action::Abandon { txid } if state.vault().flight_of(txid).is_some() => {
+            let coins: Tally =
+                state.vault().flight_of(txid)?.planned.inputs.iter().map(|it| it.amount).collect();
+            let (count, amount) = (coins.count, sat(coins.amount.to_sat()));
+            vec![format!("This move's {count} deposits, with {amount}, will be lost. No vote can undo that.")]
+        }
         Action::Abandon { txid } => {
             let mut notes = vec![
                 "Make sure on your own ledger node that one of its inputs has been spent elsewhere.".into(),
@@ -242,9 +249,11 @@ impl fmt::Display for Review {
 
 fn forfeit(state: &State, epoch: federation::Epoch) -> Vec<String> {
     let Some(record) = state.epoch(epoch) else { return Vec::new() };
-    let unmoved =
-        state.held_deposits().filter(|it| !matches!(it.place, federation::deposits::Place::Vault(_)));
-    let held: Tally = unmoved.filter(|it| it.key == record.key_id).map(|it| it.deposit.amount).collect();
+    let unmoved = state.held_deposits().filter(|it| matches!(it.place, Place::Apart | Place::Moving));
+    let moved =
+        state.moved_to(epoch).into_iter().flat_map(|(all, _)| all).filter_map(|it| state.held_deposit(&it));
+    let held: Tally =
+        unmoved.filter(|it| it.key == record.key_id).chain(moved).map(|it| it.deposit.amount).collect();
     let holders = state.holders(epoch);
     vec![
         format!(
