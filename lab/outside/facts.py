@@ -191,7 +191,7 @@ class Facts(Record):
         """What each settled deposit's fate must be, from the chain alone."""
         deposits, take_memos = [], {script for script, number in self.number_of.items() if not number}
         owner_of = {each["sequence"]: each["address"] for each in self.openings}
-        tips = {event["number"]: event["tip"] for event in self.happened("address_opened")}
+        tips = self.happened("opening_tip")
         for height, transaction in self.mined:
             if height not in self.settled_at or self.is_ours(transaction):
                 continue
@@ -200,7 +200,7 @@ class Facts(Record):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
                 number = self.number_of[script]
-                owner = owner_of.get(number) if tips.get(number, 0) < height else None
+                owner = owner_of.get(number) if memos.opened_at(tips, number) < height else None
                 memo, unowned = (owner, "no_memo") if number else owners[vout]
                 reason = self.hold_reason(transaction, vout, height, memo, unowned)
                 if reason or memo != "reserve":

@@ -33,3 +33,8 @@ def owners(scripts: Sequence[bytes], ours: Container[bytes]) -> dict[int, tuple[
         (only,) = different
         return dict.fromkeys(places, (only if is_valid(only) else None, "bad_memo"))
     return dict.fromkeys(places, (None, "ambiguous"))
+
+
+def opened_at(tips: Sequence[dict], number: int) -> int:
+    """The tip at which an address was opened, by the `opening_tip` events. Its owner gets only what is mined above that."""
+    return next((event["tip"] for event in reversed(tips) if event["number"] <= number), 0)

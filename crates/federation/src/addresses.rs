@@ -126,8 +126,9 @@ impl State {
         let (number, tip) = (AddressNumber(self.opened_addresses()), self.tip());
         if self.opening_tips.of(number) != Some(tip) {
             self.opening_tips.0.insert(number, tip);
+            self.emit(Event::OpeningTip { number, tip });
         }
-        self.emit(Event::AddressOpened { request, owner, number, fee, tip });
+        self.emit(Event::AddressOpened { request, owner, number, fee });
     }
 
     fn needs_a_step(&self) -> bool {

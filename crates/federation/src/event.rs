@@ -166,18 +166,16 @@ pub enum Event {
     },
     /// Members and custodians have cut the log, and so begun this term. The next volume opens with it.
     Cut { term: crate::Term },
-    /// A request has opened the address with this `number`. Payments to it above the block `tip` are credited to `owner`, under
-    /// any key.
+    /// A request has opened the address with this `number`. Payments to it are credited to `owner`, under any key.
     AddressOpened {
         request: Request,
         owner: Key,
         number: crate::AddressNumber,
         #[schema(value_type = u64)]
         fee: Amount,
-        /// Events of rules 3 lack this.
-        #[schema(required = false)]
-        tip: Height,
     },
+    /// Addresses from this `number` on are opened at this `tip`. A payment to one of them is held unless its block is higher.
+    OpeningTip { number: crate::AddressNumber, tip: Height },
 
     /// The members of epoch `holders` are to reshare a retired epoch's key to those of epoch `heirs`.
     BequestStarted { epoch: Epoch, holders: Epoch, heirs: Epoch },

@@ -521,13 +521,7 @@ fn a_sweep_keeps_of_an_old_sheet_only_the_page_of_an_opening() {
     add(
         &mut index,
         1,
-        &[Event::AddressOpened {
-            request,
-            owner,
-            number: AddressNumber(1),
-            fee: Amount::ZERO,
-            tip: Default::default(),
-        }],
+        &[Event::AddressOpened { request, owner, number: AddressNumber(1), fee: Amount::ZERO }],
     );
     add(&mut index, 2, &[]);
 

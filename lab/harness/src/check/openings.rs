@@ -25,6 +25,7 @@ impl Openings {
             (Self::default(), history.genesis.charter.params.address_step as u32, 0..);
         // No payment is held for a tip that no member has seen.
         let mut highest_tip = history.genesis.charter.params.start_height;
+        let mut opened_at = highest_tip;
         for block in &history.log {
             for entry in &block.entries {
                 if let Body::Statement(Statement::ShareProof { observation, .. }) = entry.body() {
@@ -38,8 +39,9 @@ impl Openings {
             }
             for (event, place) in block.events.iter().zip(&mut places) {
                 match event {
-                    Event::AddressOpened { owner, tip, .. } => {
-                        openings.owners.push((place, highest_tip.min(*tip), *owner));
+                    Event::OpeningTip { tip, .. } => opened_at = highest_tip.min(*tip),
+                    Event::AddressOpened { owner, .. } => {
+                        openings.owners.push((place, opened_at, *owner));
                         let step = terms.at(block.position).address_step as u32;
                         if openings.owners.len() as u32 + step > watched {
                             watched += step;
