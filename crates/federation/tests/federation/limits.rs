@@ -218,12 +218,12 @@ fn priced(params: Params, coins: &[u64]) -> World {
 }
 
 #[test]
-fn a_deposit_pays_at_most_a_twentieth_for_its_pieces() {
+fn a_deposit_pays_at_most_a_thousandth_for_its_pieces() {
     let mut world = priced(Params::default(), &[150_000; 40]);
     world.market = FeeRate::per_vb(500);
     world.pay(&world.address(0), &[1_000_000], Some(Memo::Account(federation::Key([9; 32]))));
     world.settle();
-    assert_eq!(world.balance(federation::Key([9; 32])), 1_000_000 - 58 * 500 - 50_000);
+    assert_eq!(world.balance(federation::Key([9; 32])), 1_000_000 - 58 * 500 - 1_000);
 }
 
 /// The payout is not the orphan, but spends its change.

@@ -216,10 +216,9 @@ fn a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount() 
     let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
     world.rotate(4..8);
     world.advance(30);
-    // With so many moves in flight, even a large coin shares one.
+    // After so many moves in one block, coins that are not valuable share one.
     world.pay(&world.address(0), &[200_000; 64], None);
-    world.advance(1);
-    let [large, small] = [50 * BTC, 4_000].map(|amount| deposit(&mut world, 0, amount));
+    let [large, small] = [110_000, 4_000].map(|amount| deposit(&mut world, 0, amount));
     world.advance(15);
     assert_eq!(
         world.state.held_deposit(&large).unwrap().place,
@@ -237,7 +236,9 @@ fn a_held_deposit_hides_no_more_of_its_moves_frozen_coins_than_its_own_amount() 
     world.report();
     world.resume(fork);
     let books = world.state.books();
-    assert!(books.frozen > sats(50 * BTC) && books.shortfall > Some(sats(50 * BTC)), "{books:#?}");
+    let lone = world.planned().filter(|it| it.is_best_effort() && it.inputs.len() == 1);
+    assert_eq!(books.frozen_held, lone.flat_map(|it| it.change.clone()).sum::<Amount>() + sats(4_000));
+    assert!(books.shortfall > Some(books.balances), "{books:#?}");
 }
 
 /// The sweep has seasoned long before the window ends. The window's last blocks are then replaced.
