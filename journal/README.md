@@ -88,6 +88,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 62 | [An idle log, and bounded disks](62-bounded-disks.md) | An idle log stops the engine's clock, volumes end by their bytes, and no node deletes one before it is archived. | Yes |
 | 99 | [One module touches the disk](99-one-module-touches-the-disk.md) | All that it does is durable on return, nothing is deleted before its replacement is, and a test drops unsynced writes. | Yes |
 | 100 | [Proof of a copy](100-proof-of-a-copy.md) | Replicas say what their archives hold today, and nothing else counts as a copy. | Yes |
+| 101 | [Rules 4](101-rules-4.md) | No owner is inferred from order, and a motion reads the vault only at its last approval. | Yes |
 
 ## Signers
 

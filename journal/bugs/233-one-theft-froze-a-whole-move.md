@@ -1,6 +1,6 @@
 # 233. One stolen late deposit froze the others in its move
 
-**Status:** partly fixed, and the rest in the threat model
+**Status:** fixed, but for [287](287-a-theft-freezes-a-shared-move.md)
 
 **Found by:** a second reader of bequests. It takes t key files of a past committee.
 
@@ -12,3 +12,5 @@
 but the books go on counting them, and only an audit with a ledger shows the loss. [Entry 68](../68-mending-known-faults.md) has the options.
 
 **Tests.** `former_members_who_spend_late_deposits_freeze_no_other_that_is_valuable`, and `of_a_flood_of_valuable_deposits_only_the_largest_move_alone`.
+
+**Rules 4.** `Abandon` now takes a stuck move. It is cancelled as a forfeit cancels one, and its deposits are lost, so the books and audits no longer count them. No coin is signed for again, so P1 holds. `a_vote_writes_off_a_move_that_is_not_mined_and_it_counts_once_if_it_is_after_all` shows it.

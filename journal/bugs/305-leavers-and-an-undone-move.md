@@ -1,6 +1,6 @@
 # 305. A move that is undone after its signers have left never settles
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** `simulate --profile hostile-ledger --leavers --seed 18`, on `f3caaa3a` with [entry 90's changes](../90-a-third-turn.md).
 
@@ -10,6 +10,8 @@
 
 **How often.** We played seeds 0 to 1,199, and the 1,592 of the next 5,000 that `--deep` selects. With those changes 18 and 636 failed, and we examined only the first closely. At `a412f7b8` none did. The changes touch neither moves nor retirement, so we expect that any change of timing can bring it into CI's 50 seeds, but have not shown that.
 
-**Untried fixes.** Put a move's signatures on the log, or let the retirement wait until it has seasoned. Having these leavers ask `may-leave` would ease the test.
+**Fix.** The log takes every move's signatures, so any member can send it again. Making the retirement wait would let any stranger put it off.
 
-**Test.** None, since we know no seed that fails without those changes.
+**Left.** Members post about ten moves a second. One that settles before its turn has no signatures on the log, which takes a flood or blocks within seconds. Holders who wait for `may-leave` avoid that too.
+
+**Test.** `a_move_that_is_undone_after_its_signers_have_left_keeps_its_signatures`.

@@ -168,7 +168,7 @@ The costs here are summaries, and most have not been measured.
 | 230 | [A rotten page cost a node every snapshot](230-a-rotten-page-cost-every-snapshot.md) | fixed | They are kept until the page can be had. |
 | 231 | [An export did not say which of its blocks were confirmed](231-an-export-did-not-say-what-was-confirmed.md) | fixed | An export takes up to 13 s longer. |
 | 232 | [Payouts could spend a retired key's sweep before it had seasoned](232-payouts-spent-an-unseasoned-sweep.md) | fixed | That money waits for `seasoning_blocks`. |
-| 233 | [One stolen late deposit froze the others in its move](233-one-theft-froze-a-whole-move.md) | partly fixed, and the rest in the threat model | A lone move costs the reserve about twice an input. |
+| 233 | [One stolen late deposit froze the others in its move](233-one-theft-froze-a-whole-move.md) | fixed, but for 287 | A lone move costs the reserve about twice an input. A dead move takes a vote. |
 | 234 | [Coins burnt at an aborted ceremony's key failed every audit](234-coins-burnt-at-an-aborted-key.md) | fixed | None. |
 | 235 | [Each opening made a gateway keep a whole sheet](235-openings-kept-whole-sheets.md) | fixed | A proof can be 7 kB longer. |
 | 260 | [The dashboard gave old answers, and answers to other questions](260-the-dashboard-gave-old-and-foreign-answers.md) | fixed | An open look-up makes up to three reads a second. |
@@ -177,7 +177,7 @@ The costs here are summaries, and most have not been measured.
 | 313 | [The last founder's `join` failed once the others had started](313-the-last-founder-cannot-join.md) | fixed | In the first segment, `config check` only warns of a stalled log while a replica is down. |
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | fixed | The reserve forgoes a little of the smallest deposits' fees at the highest rate. |
 | 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
-| 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open | |
+| 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | partly fixed | Small moves cost twice as much. In a flood, valuable deposits move at 64 a block. |
 | 288 | [Replicas that had all lost their disks founded a rival log](288-emptied-replicas-found-a-rival-log.md) | fixed | A founding waits for every signer, or a waiver. |
 | 324 | [Stops from restored folders cut confirmed blocks away](324-a-stop-from-a-restored-folder.md) | fixed, as far as a program can tell | Scripts must give `--not-restored`. |
 | 325 | [A signer that had stopped for a cut denied every block](325-a-stopped-signer-denied-every-block.md) | fixed | It may have to be waived. |
@@ -185,7 +185,7 @@ The costs here are summaries, and most have not been measured.
 | 327 | [`chown -R` changed how a federation restarted](327-chown-changed-how-a-signer-started.md) | fixed | As for bug 136. |
 | 328 | [Voting replicas spoke for a silent holder](328-voting-replicas-spoke-for-a-silent-holder.md) | fixed | As for bug 136. |
 | 329 | [A fuller copy of a cut broke the nodes that ran on the first](329-a-fuller-cut-file-broke-running-nodes.md) | fixed | One open file for each cut. |
-| 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | open | |
+| 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | partly fixed | Every node verifies each move's signatures. |
 | 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
 | 323 | [The simulator counts a wait that P4 excludes](323-a-wait-behind-an-undone-split.md) | open | |
@@ -203,6 +203,17 @@ The costs here are summaries, and most have not been measured.
 | 365 | [One bad bit ended a replica's archiving](365-rot-ends-a-replicas-archive.md) | fixed | It waits 20 s for its own copy first, and then uses its ration at the others. |
 | 366 | [A rebuilt replica filled its disk from its own archive](366-a-new-disk-copies-its-whole-archive.md) | fixed | Such a replica does not serve older segments, as if it had pruned them. |
 | 367 | [An emptied replica did not copy its own archive, and stayed unready](367-an-emptied-replica-ignores-its-archive.md) | fixed | Two old segments can be copied at once, if the stuck one finds a source again. |
+| 380 | [Reordered memos gave one depositor another's money](380-memos-in-another-order.md) | fixed | Batches need numbered addresses. |
+| 381 | [A motion that was called void was carried later](381-a-void-motion-is-carried.md) | fixed | A proposal that comes too early has no event. |
+| 382 | [A vote that a cut had dropped counted again](382-a-vote-outlives-a-cut.md) | fixed | A cut voids the votes that are under way. |
+| 383 | [One custodian, or a flood, could stall every node](383-checks-that-cost-a-product.md) | fixed | One custodian can keep 16 motions open that do not apply. |
+| 384 | [A deposit paid 6.3% where 0.02% was named](384-a-deposit-pays-six-percent.md) | fixed | A small vault has fewer coins while fees are high, so its payouts are further apart. |
+| 385 | [A withdrawal's last part was held as dust](385-a-last-part-is-dust.md) | fixed | Nothing. |
+| 386 | [A devnet held a timely deposit as late](386-a-devnet-holds-a-timely-deposit.md) | fixed | In a burst, the devnet's timestamps break Bitcoin's rule. |
+| 387 | [The books hid an unpaid withdrawal](387-books-hide-an-unpaid-withdrawal.md) | fixed in the books | Nothing. |
+| 388 | [A payment to an unopened address was unseen, or went to a stranger](388-a-payment-before-its-opening.md) | partly fixed | Every federation scans for numbered addresses. A reorganisation can get a payment held that closely follows its opening. |
+| 389 | [A key that a slow move had reached could not be forfeited](389-a-key-that-cannot-be-forfeited.md) | fixed | A new field in `forfeited`. |
+| 390 | [A coin that is written off is never swept](390-a-written-off-coin-is-never-swept.md) | open |  |
 | 400 | [A snapshot that claims to reshare the key is trusted](400-a-false-resharing-is-trusted.md) | fixed | A snapshot repeats its key's dealings: 0.8 MB at 67-of-100. Opening one checks them. |
 | 401 | [One transcript can be cut into dealings that give any key](401-regrouped-dealings-give-any-key.md) | fixed | Nothing beyond bug 400's. |
 | 402 | [A false snapshot crashes `log bookmark`](402-a-false-snapshot-crashes-the-command.md) | fixed | Nothing beyond bug 400's. |
