@@ -214,6 +214,7 @@ The costs here are summaries, and most have not been measured.
 | 388 | [A payment to an unopened address was unseen, or went to a stranger](388-a-payment-before-its-opening.md) | partly fixed | Every federation scans for numbered addresses. A reorganisation can get a payment held that closely follows its opening. |
 | 389 | [A key that a slow move had reached could not be forfeited](389-a-key-that-cannot-be-forfeited.md) | fixed | A new field in `forfeited`. |
 | 390 | [A coin that is written off is never swept](390-a-written-off-coin-is-never-swept.md) | open |  |
+| 391 | [A key renewal drops a vote to pause](391-a-renewal-drops-a-vote-to-pause.md) | open | |
 | 400 | [A snapshot that claims to reshare the key is trusted](400-a-false-resharing-is-trusted.md) | fixed | A snapshot repeats its key's dealings: 0.8 MB at 67-of-100. Opening one checks them. |
 | 401 | [One transcript can be cut into dealings that give any key](401-regrouped-dealings-give-any-key.md) | fixed | Nothing beyond bug 400's. |
 | 402 | [A false snapshot crashes `log bookmark`](402-a-false-snapshot-crashes-the-command.md) | fixed | Nothing beyond bug 400's. |

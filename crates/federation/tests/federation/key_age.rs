@@ -101,3 +101,17 @@ fn a_keys_age_is_looked_at_only_when_the_last_approval_comes() {
     });
     assert_eq!((failures, world.state.running_ceremony().is_none()), ([false, false, true], true));
 }
+
+#[test]
+#[should_panic(expected = "the vote is gone")]
+fn known_bug_391_a_vote_to_pause_outlasts_the_renewal_of_its_key() {
+    let mut world = World::small();
+    world.vote_to_pause([0], true);
+    let renewed = Member::new(0, &mut world.rng);
+    let custodian = world.members[0].custodian.clone();
+    let card = Card::new("s0", "host:1", &renewed.identity, &renewed.encryption, &custodian);
+    world.members[4] = Member { card, custodian, ..renewed };
+    world.rotate(1..5);
+    world.vote_to_pause([1], true);
+    assert!(world.state.is_paused(), "the vote is gone");
+}

@@ -76,7 +76,7 @@ fn the_ledger_takes_a_sweep_of_coins_at_several_addresses() {
 fn a_chunk_that_was_agreed_before_a_step_can_be_rebuilt() {
     let mut world = world();
     world.open_address();
-    world.settle_after(world.key_at(2), World::open_address);
+    world.settle_after(world.key_at(3), World::open_address);
 }
 
 /// The same goes for a key. A first play of the same world tells which key the ceremony will make.
