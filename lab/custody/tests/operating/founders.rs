@@ -18,7 +18,7 @@ const PORTS_EACH: usize = 5;
 pub const RECIPIENT: &str = "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080";
 
 /// What the first deposit of 1,000,000 sat leaves, once it has paid for its input, and a thousandth for its pieces.
-pub const FIRST_BALANCE: u64 = 1_000_000 - deposit_fee(0) - 1_000;
+pub const FIRST_BALANCE: u64 = 1_000_000 - deposit_fee(1_000_000);
 
 /// The same in a federation that an earlier release has founded.
 fn first_balance() -> u64 {
@@ -34,9 +34,9 @@ pub const fn bid(vbytes: u64) -> u64 {
     (vbytes * 13).div_ceil(4)
 }
 
-/// A deposit pays for its input at a tenth of `max_fee_rate`, and for its share of the pieces.
-pub const fn deposit_fee(vbytes_of_pieces: u64) -> u64 {
-    (58 * 50 + bid(vbytes_of_pieces)) * 125 / 100
+/// A deposit pays for its input at a tenth of `max_fee_rate`, and in so small a vault a thousandth for its pieces.
+pub const fn deposit_fee(amount: u64) -> u64 {
+    58 * 50 * 125 / 100 + amount / 1_000
 }
 
 pub struct Operator {

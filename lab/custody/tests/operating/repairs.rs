@@ -359,7 +359,7 @@ async fn a_lost_deposit_is_abandoned_and_then_payouts_go_on_and_its_epoch_retire
     founders.sim.mining(0).await.unwrap();
     let deposit = founders.pay(&founders.depositor.step("deposit").await, 100_000_000).await;
     let lost_block = founders.sim.mine(3).await.unwrap()[0];
-    founders.await_balance(FIRST_BALANCE + 100_000_000 - deposit_fee(0) - 100_000).await;
+    founders.await_balance(FIRST_BALANCE + 100_000_000 - deposit_fee(100_000_000)).await;
     let withdraw =
         format!("custody account withdraw --to {RECIPIENT} --amount 50000000 --request lost.request");
     // It is young, so the fork can strand no withdrawal.

@@ -47,7 +47,7 @@ async fn founders_replace_an_operator_offline_and_release_a_late_deposit() {
     founders.alice().assert_fails(&format!("custody motion new release {late} {late}"), "only once").await;
     founders.operators[0].hot.set("DEPOSIT", deposit).step("propose-release").await;
     founders.vote([0, BOB, ERIN]).await;
-    founders.await_balance(FIRST_BALANCE - 150_000 - PRICE + 70_000 - deposit_fee(70)).await;
+    founders.await_balance(FIRST_BALANCE - 150_000 - PRICE + 70_000 - deposit_fee(70_000)).await;
 
     founders.assert_pays().await;
     founders.alice().step("evidence").await;
