@@ -225,6 +225,10 @@ The costs here are summaries, and most have not been measured.
 | 405 | [One child was on two statements](405-one-child-on-two-statements.md) | fixed | A fee can be claimed only after 70 confirmations. |
 | 406 | [`sponsor statement` gave the figures of a replaced key](406-the-statement-of-a-replaced-key.md) | fixed | The command must be able to read the key file, and needs the passphrase until this release's sponsor has run with it. |
 | 407 | [A statement asked for the child of a stranger's transaction](407-a-strangers-child-on-the-statement.md) | fixed | A statement with children needs the log and their blocks, and `--address` needs `--genesis`. |
+| 422 | [A false gateway hid a halt of any age](422-a-gateway-hid-a-halt.md) | fixed | After a halt, the address is proven only with the next sheet. |
+| 423 | [A stale gateway made the client report a halt that had ended](423-a-stale-gateway-claimed-a-halt.md) | fixed | Beside a gateway that reports a halt, the client waits for a later proof before it refuses. |
+| 424 | [`--patience` did not wait for a gateway that was restarting](424-no-patience-for-a-restart.md) | fixed | A wrong port fails only after `--patience`. |
+| 425 | [A restored gateway lists held deposits out of order](425-held-deposits-out-of-order.md) | open | |
 | 430 | [A replica with a slow disk kept a backlog, and the log stood once it was needed](430-a-slow-replica-keeps-a-backlog.md) | fixed | Not measured. A burst of messages now takes the overflow's lock. |
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |

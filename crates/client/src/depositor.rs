@@ -44,7 +44,7 @@ pub struct Order {
     pub max_fee: Option<Amount>,
     /// The federation to sign for, if not the one that all the gateways name.
     pub federation: Option<Digest>,
-    /// How long to wait for a quote from gateways that are catching up.
+    /// How long to wait for a quote from gateways that are catching up, or all down.
     pub patience: Duration,
 }
 
@@ -149,6 +149,9 @@ async fn terms(
     let gateways: Vec<_> = gateways.each().collect();
     let started = Instant::now();
     let lags = |error: &anyhow::Error| error.downcast_ref().is_some_and(crate::Error::is_catching_up);
+    let is_down = |error: &anyhow::Error| {
+        error.downcast_ref().is_some_and(|it: &crate::Error| it.is_undecided() && !it.is_barred())
+    };
     let is_ours = |(named, _): &Offer| ours.is_none_or(|ours| ours == *named);
     // A liar can choose the round that ends the wait, so the bounds of earlier ones count too.
     let mut highest_bound = Amount::ZERO;
@@ -161,7 +164,9 @@ async fn terms(
         let is_enough =
             ours.is_some() && offers.iter().flatten().any(|it| is_ours(it) && it.1.fee <= LEAST_CEILING);
         let is_enough = is_enough && started.elapsed() >= QUOTE_PATIENCE;
-        let may_come = !is_enough && offers.iter().any(|it| it.as_ref().is_err_and(lags));
+        let has_none = !offers.iter().flatten().any(is_ours);
+        let is_awaited = |error: &anyhow::Error| lags(error) || has_none && is_down(error);
+        let may_come = !is_enough && offers.iter().any(|it| it.as_ref().is_err_and(is_awaited));
         if !may_come || started.elapsed() >= patience {
             break offers;
         }

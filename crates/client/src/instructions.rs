@@ -5,7 +5,7 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked, bech32::segwit};
 use federation::settlement::Memo;
-use federation::{AddressNumber, Amount, Epoch, Key, Params, Position};
+use federation::{AddressNumber, Amount, Epoch, Genesis, Key, Params, Position};
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde::Serialize;
 
@@ -53,12 +53,24 @@ enum Payee {
 }
 
 /// A gateway's word that no deposit should be made now.
-#[derive(Debug)]
-pub(crate) struct Halted;
+#[derive(Clone, Debug)]
+pub(crate) struct Halted {
+    gateway: String,
+    pub(crate) position: Position,
+    caught_up: bool,
+}
 
 impl fmt::Display for Halted {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("the federation is halted, and credits nothing until its custodians vote")
+        let Self { gateway, position, caught_up } = self;
+        write!(
+            f,
+            "{gateway} says that the federation is halted, and credits nothing until its custodians vote"
+        )?;
+        if !caught_up {
+            write!(f, ". That was at block {position}, and it cannot tell whether the halt has ended since")?;
+        }
+        Ok(())
     }
 }
 
@@ -102,17 +114,29 @@ impl Instructions {
         answers.into_iter().reduce(stricter).expect("there is an answer")
     }
 
+    /// Takes the terms that no amendment can change from the genesis file.
+    pub(crate) fn with_fixed_terms(self, genesis: &Genesis) -> Self {
+        let Params { confirmation_depth, .. } = genesis.charter.params;
+        // The upgrade to version 3 of the rules may have raised this one.
+        let seasoning_blocks = self.seasoning_blocks.max(genesis.charter.params.seasoning_blocks);
+        Self { confirmation_depth, seasoning_blocks, ..self }
+    }
+
     /// What one gateway says.
     pub(crate) async fn fetch_at(gateway: &Client, memo: Memo) -> Result<Self> {
         // The log may stand still during a halt. Then no honest gateway is caught up, and one that starts has only alarms.
         let status = gateway.status().await;
+        let halted = |position, caught_up| Halted { gateway: gateway.url(0).into(), position, caught_up };
         if status.as_ref().is_err_and(Error::is_catching_up)
             && let Ok(alarms) = gateway.early_alarms().await
         {
-            ensure!(alarms.items.iter().all(|alarm| alarm.code != "halted"), Halted);
+            ensure!(
+                alarms.items.iter().all(|alarm| alarm.code != "halted"),
+                halted(alarms.position, alarms.caught_up)
+            );
         }
         let status = status?;
-        ensure!(!status.halted, Halted);
+        ensure!(!status.halted, halted(status.position, status.caught_up));
         ensure!(status.caught_up, "the gateway is not caught up, so its address may be an old one");
         let (address, epoch) =
             status.deposit_address.zip(status.epoch).context("there is no active key yet")?;

@@ -5,10 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -28,6 +25,14 @@ use crate::{
     instructions::{Halted, Instructions},
 };
 
+/// The block at which an address is proven.
+#[derive(Clone, Copy)]
+struct Moment {
+    position: Position,
+    /// Whether it is proven too that there was no halt.
+    is_running: bool,
+}
+
 /// How to make a deposit, at an address that was the active one at most `max_age` ago by this machine's clock.
 pub async fn instructions(
     gateways: &Client,
@@ -38,20 +43,23 @@ pub async fn instructions(
 ) -> Result<Instructions> {
     // Each gateway with each address that it has named, and the position at which it first did.
     let named = Mutex::new(BTreeMap::<(String, String), Position>::new());
-    // No proof refutes that, so one gateway's word is enough.
-    let is_halted = AtomicBool::new(false);
+    // The gateways whose last word is of a halt. One is enough, until a proof shows a later block without a halt.
+    let halts = Mutex::new(BTreeMap::<String, Halted>::new());
+    let halts = || halts.lock().expect("nothing panics with this lock");
     let named = || named.lock().expect("nothing panics with this lock");
     let trust = &trust.refresh(gateways).await;
     let ask = async |gateway: &Client| {
-        let instructions = Instructions::fetch_at(gateway, memo).await;
-        is_halted.fetch_or(instructions.as_ref().is_err_and(anyhow::Error::is::<Halted>), Relaxed);
-        let instructions = instructions?;
+        let instructions = Instructions::fetch_at(gateway, memo).await.inspect_err(|error| {
+            halts().extend(error.downcast_ref().cloned().map(|halted| (gateway.url(0).into(), halted)));
+        })?;
+        halts().remove(gateway.url(0));
         named().entry((gateway.url(0).into(), instructions.address.clone())).or_insert(instructions.position);
         let read = move |proof: &Proof, root: Root| {
             let sheet = proof.sheet(root)?;
             let age = Duration::from_millis(service::now_ms().abs_diff(sheet.time.0));
             ensure!(age <= max_age, "the proof is {} s old, or this machine's clock is wrong", age.as_secs());
-            Ok((sheet.active.context("there is no active key yet")?, sheet.position))
+            let key = sheet.active.context("the members vouch that the federation is halted")?;
+            Ok((key, Moment { position: sheet.position, is_running: proof.rules_out_a_halt() }))
         };
         let ((key, proven_at), weight) = check(gateway, None, trust, read).await?;
         let proven = Address::from_script(&key.script(), trust.genesis.charter.network)?.to_string();
@@ -59,25 +67,29 @@ pub async fn instructions(
             instructions.address == proven,
             "the gateway's address is not the one that members vouch for"
         );
-        Ok((instructions, proven_at, weight))
+        Ok((instructions.with_fixed_terms(&trust.genesis), proven_at, weight))
+    };
+    let unrefuted_halt = |proven_at: Option<Moment>| {
+        let running_at = proven_at.filter(|it| it.is_running).map(|it| it.position);
+        halts().values().find(|halted| running_at < Some(halted.position)).cloned().map(anyhow::Error::msg)
     };
     // Just after a handover, an honest gateway names an address that nobody can prove yet. Only a later proof refutes it.
-    let is_recent = |it: &Instructions, proven_at| {
-        named().iter().all(|((_, address), named_at)| *address == it.address || proven_at >= *named_at)
+    let objection = |it: &Instructions, proven_at: Moment| {
+        let is_old =
+            named().iter().any(|((_, address), at)| *address != it.address && proven_at.position < *at);
+        let rival = || anyhow!("a gateway names another address, and no proof is newer than its word");
+        unrefuted_halt(Some(proven_at)).or(is_old.then(rival))
     };
-    let is_enough =
-        |(it, proven_at, weight): &(_, Position, Weight)| weight.is_full() && is_recent(it, *proven_at);
-    let weigh = |(it, proven_at, weight)| match weight {
-        Weight::Full(_) if !is_recent(&it, proven_at) => (
-            it,
-            Weight::Disputed(anyhow!("a gateway names another address, and no proof is newer than its word")),
-        ),
-        weight => (it, weight),
+    let is_enough = |(it, proven_at, weight): &(_, Moment, Weight)| {
+        weight.is_full() && objection(it, *proven_at).is_none()
+    };
+    let weigh = |(it, proven_at, weight): (_, _, Weight)| {
+        let objection = objection(&it, proven_at).filter(|_| weight.is_full());
+        (it, objection.map_or(weight, Weight::Disputed))
     };
     let answers = unopposed(gateways, patience, ask, |(it, ..)| it.address.clone(), is_enough).await;
-    let answers =
-        if is_halted.load(Relaxed) { Err(anyhow!(Halted).context("by a gateway's word")) } else { answers };
     answers
+        .map_err(|error| unrefuted_halt(None).unwrap_or(error))
         .and_then(|it| trust.believe(it.into_iter().map(weigh).collect()))
         .map(Instructions::strictest)
         .context("no deposit address is proven, so do not pay")

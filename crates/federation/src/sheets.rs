@@ -48,7 +48,7 @@ pub struct Header {
     pub block: Digest,
     /// That block's time.
     pub time: Timestamp,
-    /// The key in the deposit address then.
+    /// The key in the deposit address then. There is none during a halt, when nobody should pay.
     pub active: Option<Key>,
     /// Who was in charge then.
     pub term: Tenure,
@@ -335,7 +335,8 @@ impl State {
 
     fn close_sheet(&mut self, block: Digest) {
         let term = self.tenure();
-        let (position, time, active) = (self.position, self.now, self.active().map(|it| it.group_key));
+        let (position, time, is_founded) = (self.position, self.now, self.active().is_some());
+        let active = self.active().filter(|_| !self.is_halted()).map(|it| it.group_key);
         let Sheets { decided, expired, forgotten, last, wanted, lone, .. } = &mut self.sheets;
         let whole = Page {
             decided: std::mem::take(decided).into_iter().collect(),
@@ -350,7 +351,7 @@ impl State {
             (number, links) = (last.number + 1, std::array::from_fn(link));
         }
         let header = Header { number, position, block, time, active, term, contents: outline.hash(), links };
-        if wanted.is_none() && active.is_some() {
+        if wanted.is_none() && is_founded {
             *wanted = Some((header.name(), Vouched { header: header.clone(), reports: OrdMap::new() }));
         }
         *last = Some(Arc::new(Sheet { header, outline, pages }));

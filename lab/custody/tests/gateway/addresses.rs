@@ -214,6 +214,49 @@ async fn no_gateway_changes_a_numbered_address_even_once_all_who_saw_it_opened_h
     bank.close(0).await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_later_proof_outweighs_word_of_a_halt_and_the_genesis_file_gives_the_depth() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (machine, honest) = (Machine::new(&bank)?, &bank.devnet.manifest().gateways[0]);
+    let deposit = "deposit --reserve --genesis genesis.toml";
+    let halted_at = |position: u64| {
+        liar(honest, move |_, it| {
+            (it["halted"], it["caught_up"], it["position"]) = (json!(true), json!(false), json!(position));
+        })
+    };
+    let (stale, ahead) = (halted_at(1).await?, halted_at(u64::MAX).await?);
+    assert!(machine.prints(deposit, &format!("{honest},{stale}")).await.contains("bcrt1"));
+    machine
+        .fails(deposit, &format!("{honest},{ahead}"), &format!("{ahead} says that the federation is halted"))
+        .await;
+
+    let hasty = liar(honest, |_, it| it["params"]["confirmation_depth"] = json!(0)).await?;
+    let depth = bank.recorder.state().params().confirmation_depth;
+    assert_eq!(machine.json(deposit, &hasty).await["confirmation_depth"], depth);
+    bank.close(0).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quote_is_awaited_while_the_only_gateway_is_down() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let gateway = bank.devnet.manifest().gateways[0].trim_start_matches("http://").to_owned();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let restarting = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(async move {
+        for _ in 0..5 {
+            drop(listener.accept().await);
+        }
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = tokio::net::TcpStream::connect(&gateway).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let owner = AccountName(bank.devnet.depositors()?.account(NEWCOMER));
+    let open = format!("open --for {owner} --request open.request");
+    assert_eq!(Machine::new(&bank)?.json(&open, &restarting).await["number"], 1);
+    bank.close(0).await
+}
+
 /// `miniscript` reads no `rawtr`, whose key is the output's own.
 fn script_of(descriptor: &str) -> ScriptBuf {
     let (body, checksum) = descriptor.split_once('#').unwrap();

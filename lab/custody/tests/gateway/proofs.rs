@@ -60,7 +60,7 @@ enum Lie {
     NotYet,
     /// Like `OldKeys`, and says that the founders have outlasted every vote.
     OldKeysForEver,
-    /// Proves today's address with the founders' keys, and asks for more confirmations.
+    /// Proves today's address with the founders' keys, and asks for more seasoning.
     OldKeysAndStrictTerms,
     /// Says that the federation is halted, which may be true.
     Halted,
@@ -161,7 +161,7 @@ async fn status(State(liar): Shared, Path(lie): Path<Lie>) -> Json<Status> {
             Status { deposit_address: Some(liar.own.1.clone()), ..status }
         }
         Lie::OldKeysAndStrictTerms => {
-            Status { params: Params { confirmation_depth: 77, ..status.params }, ..status }
+            Status { params: Params { seasoning_blocks: 77, ..status.params }, ..status }
         }
         Lie::Halted => Status { halted: true, ..status },
         Lie::HaltedAndStalled => Status { halted: true, caught_up: false, ..status },
@@ -375,7 +375,7 @@ async fn lies_with_old_keys(depositor: &Depositor, liar: &Liar) {
     assert_fails(follow("lies/OldKeys", "1s").await, "keys that have been replaced");
     // The gateway whose proof is in dispute may be the honest one, so its terms count.
     let terms = deposit(&format!("{honest},lies/OldKeysAndStrictTerms"), "2min").await.unwrap();
-    assert_eq!(terms["confirmation_depth"], 77);
+    assert_eq!(terms["seasoning_blocks"], 77);
 
     // If it was the only gateway once, it is remembered. Even then it silences no true proof.
     depositor.forget_the_committee();
