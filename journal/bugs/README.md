@@ -236,6 +236,10 @@ The costs here are summaries, and most have not been measured.
 | 434 | [A running node never looks in its archive again](434-a-running-reader-ignores-its-archive.md) | open | Nothing yet. |
 | 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
+| 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
+| 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | open | Nothing yet. |
+| 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | open | Nothing yet. |
+| 440 | [Hangs and wrong answers that outside testers showed, and that nobody has worked on yet](440-what-outside-testers-left-open.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

@@ -190,7 +190,6 @@ async fn a_replica_on_a_slow_disk_beside_quick_ones_is_not_live() {
     eventually("the replica to be live again", async { while !is_live().await {} }).await;
 }
 
-/// Each replica keeps asking its mirrors for blocks, and here one of its peers has such a name too.
 /// It must skip the views that became final without it. To sync for each of them takes minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_log_goes_on_once_it_needs_a_replica_whose_disk_has_long_been_slow() {
@@ -206,6 +205,7 @@ async fn the_log_goes_on_once_it_needs_a_replica_whose_disk_has_long_been_slow()
     load.check(&net).await;
 }
 
+/// Each replica keeps asking its mirrors for blocks, and here one of its peers has such a name too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn names_whose_lookups_never_end_hold_up_no_entry() {
     let mut net = Testnet::new(4).on_faulty_hosts();

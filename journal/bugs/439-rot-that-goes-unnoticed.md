@@ -1,0 +1,14 @@
+# 439. Some rot goes unnoticed
+
+**Status:** open.
+
+**Found** by reading, while mending bugs 340 to 367. None of it has been staged.
+
+- Rot that shortens a signer's open file, or zeroes sectors of its last batch, looks like a torn write. That signer then counts as one with an old disk.
+- A lost sector hides the rest of a signer's file, up to 16 MB. The bytes are kept, but only replicas can bring those blocks back.
+- A replica reports its own segment as held without reading it again, and never mends it. An archive's file is read again only every 30 days.
+- Replicas that share one store count as several copies.
+
+**Tests.** None yet.
+
+**Cost.** Nothing yet.
