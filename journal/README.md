@@ -89,6 +89,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 99 | [One module touches the disk](99-one-module-touches-the-disk.md) | All that it does is durable on return, nothing is deleted before its replacement is, and a test drops unsynced writes. | Yes |
 | 100 | [Proof of a copy](100-proof-of-a-copy.md) | Replicas say what their archives hold today, and nothing else counts as a copy. | Yes |
 | 101 | [Rules 4](101-rules-4.md) | No owner is inferred from order, and a motion reads the vault only at its last approval. | Yes |
+| 102 | [Where bytes become trusted](102-where-bytes-become-trusted.md) | A stranger's snapshot is judged by bounded credentials, before its state is decoded. | Yes |
+| 103 | [Whose signatures a proof needs](103-whose-signatures-a-proof-needs.md) | A sheet needs a threshold of the committee that it names. | Yes |
 
 ## Signers
 
@@ -166,4 +168,3 @@ Each numbered file records one decision: the problem, the options with their fig
 | 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. | Yes |
 | 85 | [The shorter guides](85-the-shorter-guides.md) | Each page serves one reader, and leaves out what the program itself says. | Yes |
 | 93 | [A newcomer's reading](93-a-newcomers-reading.md) | The documents sufficed to found, rotate, recover and upgrade, with guesses that they now spare the reader. | Yes |
-| 102 | [Where bytes become trusted](102-where-bytes-become-trusted.md) | A stranger's snapshot is judged by bounded credentials, before its state is decoded. | Yes |
