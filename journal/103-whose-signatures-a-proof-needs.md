@@ -19,6 +19,6 @@ Among t members of the named committee, one is honest. So the header is true on 
 
 ## What no check can save
 
-- **Liars who are a minority today, and a threshold of a former committee.** They write a header that names the former one, and leave out the later votes. A client that has seen nothing later, and hears no honest gateway, gets the same bytes as in a world where no handover took place. It must believe them there. That is [bug 26](bugs/26-old-keys-forge-proofs.md). The bound of n − t therefore holds for each committee for ever, which the threat model now says.
+- **Liars who are a minority today, and a threshold of a former committee.** They write a header that names the former one, and leave out the later votes. A client that has seen nothing later, and hears no honest gateway, gets the same bytes as in a world where no handover took place. It must believe them there. That is [bug 26](bugs/26-old-keys-forge-proofs.md). We first wrote that into the bound on liars. That would have weakened the promise, so it is listed as an open bug.
 - **A lying threshold of a committee whose vote carried, and whose ceremony runs or was aborted.** Its proof is just what it would be after an activation. It also deceives a client that remembers the active committee, until that has seen the abort, or hears an honest gateway that shows it. While the ceremony runs, an honest gateway helps only by contradicting the answer. Only the third option would close this. Had the ceremony ended well, the same liars would hold the coins.
 - **Approvals of an amendment that fell short,** as bug 421 explains.

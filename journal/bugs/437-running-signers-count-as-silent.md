@@ -11,6 +11,8 @@
 | An upgrade with a signer and a replica down needed a waiver, in 6 of 12 runs, if another replica had started 2 s before. With 5 s more, none of 12 did. | That replica cannot rule out an earlier run in the new segment, and the upgrade restarts every signer. | The changelog says to leave a minute. The check before the vote could demand it. |
 | With two of four signers restarted and two away, `status` said that the key lacked all four. | Not traced. Restarted signers post no report while fewer than t run. | Count by polls. |
 
+The tester of the fixes for rot found a worse one, in one run, as XD1. All nodes were killed, and one bit flipped in the last batch at two signers of four. Those are silent until the log grows, and it cannot grow until t signers answer, so no waiver helped. Rules 3 went on, and could lose a block by that. Deleting `records/rotted` ended the wait, and the runbook now says so. The fix to try is the second one above: let such a signer answer, marked as unsure, and count it once every other node has answered or is waived.
+
 **Tests.** None yet.
 
 **Cost.** Nothing yet.

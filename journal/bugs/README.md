@@ -240,6 +240,7 @@ The costs here are summaries, and most have not been measured.
 | 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | open | Nothing yet. |
 | 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | open | Nothing yet. |
 | 440 | [Hangs and wrong answers that outside testers showed, and that nobody has worked on yet](440-what-outside-testers-left-open.md) | open | Nothing yet. |
+| 441 | [`may-leave` frees a former signer when replicas go silent](441-silent-replicas-free-a-former-signer.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

@@ -86,6 +86,17 @@ async fn no_bad_bit_hides_another_batch_and_none_in_the_last_passes_for_a_torn_w
 }
 
 #[tokio::test]
+#[should_panic(expected = "they pass for a torn write")]
+async fn known_bug_439_zeros_in_the_place_of_many_synced_batches_raise_a_doubt() {
+    let site = Site::new();
+    let batches = batches(&site, &vec![vec![1]; 20]);
+    let mut bytes = batches.concat();
+    bytes[batches[0].len()..].fill(0);
+    plant(&site, "1", &bytes);
+    assert!(records::doubt(&site.path("signer")).unwrap().is_some(), "they pass for a torn write");
+}
+
+#[tokio::test]
 async fn no_torn_write_raises_a_doubt_or_uncovers_a_batch_in_an_entry() {
     let site = Site::new();
     let false_batch = Batch::encode(&[], Some(Anchor { position: Position(99), hash: [9; 32] }));
