@@ -58,7 +58,8 @@ They keep their faults, load and seeds. `waive` first demands that each replica 
 | `two_replicas_that_run_twice_…`; in `cluster`, `a_new_committee_cannot_take_over_…` and `the_log_is_cut_before_…` | Their signers restarted beside no quorum, and now do nothing there, so the fault no longer came about. Liars answer until they have caught up. The assertions are the same. |
 | `members_that_have_not_caught_up_…` | Such members no longer confirm even the old block, so it waits until all stand there. |
 | in `follower`: `every_append_is_where_…` | A real signer replaces the stand-in, which never catches up. It needs no waiver. |
-| the storm's C8 | The replicas must name the missing one within 10 s of their start. Nothing may be paid before the waiver, and something within 10 s of it. |
-| the storm's L5 | **Weaker:** a stall does not count while a replica names a node that is under a fault. A lost provider's nodes are waived. |
+| the storm's C8 | The replicas must name the missing one within 10 s of their start, and each must be seen to wait still over 10 s later. Only then is it waived. Nothing may be paid before the waiver, and something within 10 s of it. At first we waived at once, so a timeout of 5 s would have passed. |
+| the storm's L5 | A stall does not count while a replica names a node that a fault silences, **and** the recorded faults leave a committee at most n − t members that have run on. A member has run on unless it is silenced, or was restarted during the stall or in the 5 s before it. At first we took the replica's word, so a wrong wait after a minority's restart passed. |
+| the storm's C3 | A lost provider leaves t members running, so nobody is waived. Every waiver of a run is recorded, and must meet L5's condition. At first we waived the provider's nodes, with no record. |
 
 Four of the outside testers' scripts lacked a new step, and were run as copies that judge the same. Those of bugs 136 and 207, and the control of W12, waive a node that they keep down; that of 136 does so only while it takes its images. That of 206 and W12's control give `--not-restored`, and the first lets its emptied signer catch up.

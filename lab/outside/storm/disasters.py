@@ -87,11 +87,10 @@ class Disasters:
             if name != missing:
                 net.start(name)
         net.record("fault", action="kill", nodes=names, cue="power_cut", start=start, end=back)
-        await play.waits.demand_and_waive(missing)
-        waived = now_ms()
+        times = await play.waits.demand_and_waive(missing)
         await self.await_payouts()
         net.record("fault", action="kill", nodes=[missing], cue=None, start=start, end=now_ms())
-        net.record("power_cut", missing=missing, back=back, waived=waived, end=now_ms())
+        net.record("power_cut", missing=missing, back=back, **times, end=now_ms())
         net.start(missing)
 
     # The cut.
