@@ -69,7 +69,8 @@ fn payouts_children_and_sweeps_that_were_in_flight_settle() {
     for name in ["flat-fees", "oversized", "with-a-child", "in-mid-sweep"] {
         println!("{name}");
         let world = take_over(&format!("from-2-{name}"));
-        assert!(world.state.vault().flights().any(|flight| flight.planned.hook().is_none()));
+        assert!(world.state.vault().flights().count() > 0);
+        assert!(world.state.vault().flights().all(|flight| flight.planned.hook().is_none()));
         hand_over(world);
     }
     for name in ["in-mid-sweep", "in-parts"] {

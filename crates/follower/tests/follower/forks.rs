@@ -54,7 +54,14 @@ impl Branch {
         let (hash, parent) = (BlockHash::from_byte_array([1; 32]), BlockHash::all_zeros());
         let blocks =
             vec![Summary { height: Height(1), hash, parent, time_s: 0, chunks: vec![chunk.digest()] }];
-        branch.say(site, vec![Statement::Report(Report { blocks, ..report(branch.state()) })]);
+        branch.say(
+            site,
+            vec![Statement::Report(Report {
+                blocks,
+                watched: branch.state().watched(),
+                ..report(branch.state())
+            })],
+        );
         branch.say(site, vec![Statement::Chunk(chunk)]);
         branch
     }

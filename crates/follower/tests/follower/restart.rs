@@ -134,18 +134,9 @@ async fn a_node_with_an_index_keeps_a_snapshot_that_the_durable_index_has_reache
 async fn a_full_disk_stops_the_node() {
     let site = Site::new();
     site.start_replica();
-    fs::create_dir_all(site.path("n/snapshots")).unwrap();
-    let (end, mut scout) = (site.fill().await, site.follow(unconfirmed()).await);
-    let spoil_the_draft = |update: &follower::Update| {
-        if update.state.is_snapshot_due() {
-            let (checkpoint, _) = Snapshot { state: update.state.clone(), hash: update.hash }.encode();
-            let draft = site.snapshot_path("n", checkpoint).with_added_extension("tmp");
-            std::os::unix::fs::symlink("/dev/full", draft).unwrap();
-        }
-        update.state.position() == end
-    };
-    until(&mut scout, spoil_the_draft).await.unwrap();
     let mut follower = site.follow(site.node("n")).await;
+    std::os::unix::fs::symlink("/dev/full", site.path("n/snapshots/draft")).unwrap();
+    site.fill().await;
     let error = until(&mut follower, |_| false).await.err().unwrap();
     assert!(error.to_string().contains("No space left"), "{error}");
     assert!(!follower.progress().is_caught_up());

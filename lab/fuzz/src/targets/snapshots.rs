@@ -43,8 +43,13 @@ fn slot(anchor: Anchor) -> Vec<u8> {
 }
 
 /// Whether these bytes end with some that follow their checksum. The fuzzer sees comparisons, so it can copy a checksum in.
+/// That covers the true length of the records, so it still proves a batch whose stated length has rotted.
 fn ends_with_a_whole_batch(bytes: &[u8]) -> bool {
-    (32..bytes.len()).rev().any(|at| bytes[..at].ends_with(&Sha256::digest(&bytes[at..])))
+    let checksum = |at: usize| {
+        let length = u32::try_from(bytes.len() - at - 44).unwrap();
+        Sha256::digest([&length.to_be_bytes(), &bytes[at + 4..]].concat())
+    };
+    (32..=bytes.len().saturating_sub(44)).rev().any(|at| bytes[..at].ends_with(&checksum(at)))
 }
 
 /// Block 1, which is empty and has no certificate.
