@@ -43,6 +43,8 @@ class Victim:
         self.faults, self.seen, self.lock = collections.deque(), collections.Counter(), threading.Lock()
         # The pages that it has read, and the accounts whose statements lack the past.
         self.pages, self.newcomers = set(), set()
+        # For how many more answers an account's statement begins after it has spent all that it had.
+        self.gaps = collections.Counter()
         self.start()
 
     def start(self):
@@ -87,6 +89,9 @@ class Victim:
         if "after=" in path and answer.json().get("items") and (path not in self.pages):
             self.pages.add(path)
             threading.Timer(0.002, self.kill, ["killed as a page arrives"]).start()
+        if "/statement" in path and self.gaps[path.split("/")[3]] and answer.status_code == 200:
+            self.gaps[path.split("/")[3]] -= 1
+            return httpx.Response(200, json=answer.json() | {"history_after": 1, "opening_balance": 0})
         if "/statement" in path and path.split("/")[3] in self.newcomers and answer.status_code == 200:
             return httpx.Response(200, json=answer.json() | {"history_after": 1})
         return answer
@@ -245,6 +250,7 @@ class Story:
         self.give_key("dave")
         self.write_users()
         self.await_entry("deposit " + self.deposit("dave", 400_000, new))
+        self.bridge.gaps[accounts["founder"]] = 3
         self.bridge.kill("database lost after a change of key", loses_database=True)
         self.order("dave", 80_000)
         self.await_orders()

@@ -310,7 +310,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
         }
         Command::Show { motion } => {
             let (proposal, log) = (Proposal::read(&motion, &ours)?, Log::open_at_present(federation).await?);
-            proposal.check_basis(log.state())?;
+            log.mark_failure(proposal.check_basis(log.state())).await?;
             format.print(&log.mark(Review::of(log.state(), &proposal.motion)).await)
         }
         Command::Check { motion, evidence } => {
@@ -326,8 +326,8 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             let votes =
                 approvals.iter().map(|path| Approval::read(path, &ours)).collect::<Result<Vec<_>>>()?;
             let mut log = Log::open_at_present(federation).await?;
-            let submitted = motion::submit(&mut log, &votes).await?;
-            format.print(&log.mark(submitted).await)
+            let submitted = motion::submit(&mut log, &votes).await;
+            format.print(&log.mark(log.mark_failure(submitted).await?).await)
         }
         Command::Approve { .. } => unreachable!("it runs offline"),
     }

@@ -76,8 +76,8 @@ async fn vote(Args { motion: mut file, external, source, format, evidence }: Arg
             file.file_name().unwrap_or_default().display()
         ),
         Some(key) => {
-            let submitted = sign_and_submit(&mut log, &proposal, key).await?;
-            let submitted = log.mark(submitted).await;
+            let submitted = sign_and_submit(&mut log, &proposal, key).await;
+            let submitted = log.mark(log.mark_failure(submitted).await?).await;
             all["submitted"] = json!(submitted);
             submitted.to_string()
         }

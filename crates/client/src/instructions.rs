@@ -28,7 +28,7 @@ pub struct Instructions {
     /// What would be taken off that now, or else off `min_deposit`.
     fee: Amount,
     /// No fee is more than this and a thousandth of the deposit.
-    max_base_fee: Amount,
+    max_base_fee: Option<Amount>,
     confirmation_depth: u64,
     seasoning_blocks: u64,
     /// Where on the log the gateway said that it was.
@@ -106,7 +106,7 @@ impl Instructions {
             epoch: one.epoch.filter(|_| one.epoch == other.epoch),
             min_deposit: one.min_deposit.max(other.min_deposit),
             fee: one.fee.max(other.fee),
-            max_base_fee: one.max_base_fee.max(other.max_base_fee),
+            max_base_fee: one.max_base_fee.zip(other.max_base_fee).map(|(one, other)| one.max(other)),
             confirmation_depth: one.confirmation_depth.max(other.confirmation_depth),
             seasoning_blocks: one.seasoning_blocks.max(other.seasoning_blocks),
             ..one
@@ -144,7 +144,8 @@ impl Instructions {
         let (memo_script, params) = (memo.script(), status.params);
         // After `OP_RETURN` and the length.
         let memo = memo_script.as_bytes()[2..].to_vec();
-        let max_base_fee = params.max_deposit_fee(Amount::ZERO);
+        // Earlier rules have no such bound.
+        let max_base_fee = (status.rules.0 >= 4).then(|| params.max_deposit_fee(Amount::ZERO));
         let (Params { min_deposit, confirmation_depth, seasoning_blocks, .. }, fee) =
             (params, status.deposit_fee);
         Ok(Self {
@@ -181,10 +182,17 @@ impl fmt::Display for Instructions {
         }
         writeln!(f, "It is credited after {} confirmations.", self.confirmation_depth)?;
         if self.fee > Amount::ZERO {
-            let [fee, amount, base] = [self.fee, self.amount.unwrap_or(self.min_deposit), self.max_base_fee]
-                .map(|it| sat(it.to_sat()));
+            let [fee, amount] =
+                [self.fee, self.amount.unwrap_or(self.min_deposit)].map(|it| sat(it.to_sat()));
             writeln!(f, "An account pays a fee out of it: now {fee} for a deposit of {amount}.")?;
-            writeln!(f, "No deposit pays more than {base} and a thousandth of its amount.")?;
+            match self.max_base_fee.map(|it| sat(it.to_sat())) {
+                Some(base) => {
+                    writeln!(f, "No deposit pays more than {base} and a thousandth of its amount.")?
+                }
+                None => {
+                    writeln!(f, "Until the federation has upgraded, a larger one can pay several percent.")?
+                }
+            }
         }
         if self.seasoning_blocks > 0 {
             writeln!(f, "It can be withdrawn {} blocks after that.", self.seasoning_blocks)?;

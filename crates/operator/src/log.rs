@@ -117,6 +117,18 @@ impl Log {
         Marked { shown, confirmed: self.is_confirmed().await }
     }
 
+    /// The same for a motion's failure. Unconfirmed blocks can be lost, and what they made void can then be carried.
+    pub async fn mark_failure<T>(&self, outcome: Result<T>) -> Result<T> {
+        match outcome {
+            Err(failure) if !self.is_confirmed().await => anyhow::bail!(
+                "{}. That is UNCONFIRMED: the members are not seen to have this log's last blocks. Make no second motion \
+                 for the same purpose until they do",
+                format!("{failure:#}").trim_end_matches(". Make a new one")
+            ),
+            outcome => outcome,
+        }
+    }
+
     /// The federation that it reads.
     pub(crate) fn federation(&self) -> &Federation {
         &self.federation

@@ -69,8 +69,9 @@ fn payouts_children_and_sweeps_that_were_in_flight_settle() {
     for name in ["flat-fees", "oversized", "with-a-child", "in-mid-sweep"] {
         println!("{name}");
         let world = take_over(&format!("from-2-{name}"));
-        assert!(world.state.vault().flights().count() > 0);
-        assert!(world.state.vault().flights().all(|flight| flight.planned.hook().is_none()));
+        // The one block under rules 3 may have planned more.
+        let old = || world.state.vault().flights().filter(|it| it.planned.planned_at < world.state.uptime());
+        assert!(old().count() > 0 && old().all(|flight| flight.planned.hook().is_none()));
         hand_over(world);
     }
     for name in ["in-mid-sweep", "in-parts"] {
