@@ -55,3 +55,10 @@ Our reading of the last row missed that a threshold of *any* committee in the ch
 - A resharing's context names the old key only by its transcript's hash. That is sound where the state builds the context, and no other context is used.
 - A card names no ceremony. If members have signed cards with one encryption key and several identities, any of those identities can endorse. A thief of t former identity keys of sitting members could so vouch for a snapshot.
 - Nobody but its author has read the argument above.
+
+## The second reading
+
+A reader who wrote none of this found the encodings unambiguous, and made 261 false offers in the new one. All were refused. Three forgeries that the release had saved failed `config check`. Keys that were made under rules 2 were not tried there. It left these leads, all only read:
+
+- The check of a stored state looks only at the active epoch. A state that follows from a forgery may pass after its next activation.
+- A member endorses a snapshot whether or not its block is confirmed. In a handover, that block might later be lost.

@@ -19,3 +19,5 @@
 It takes all of these: a former threshold of custodians approves a committee of which t members lie, the client has not seen that former committee replaced, and no honest gateway answers.
 
 New rules could have an amendment name its parent, and a remembered committee its epoch. That changes the encoding of votes, which old clients read, and would not cover approvals that were given before. We have not tried it.
+
+**A second reader** found that rotations are not wholly fixed. If a vote for a committee is aborted, and an amendment then chooses a larger one, the first stays a candidate. A rotation that only its threshold approved then passes. That was read, and not run.

@@ -10,6 +10,8 @@
 
 **Fix.** It books the opening balance, and notes each user's difference from the closing balance. It takes a statement that lacks the past if that opens with nothing. For any other it waits for a gateway that has the past, and says so.
 
+Our first form also booked that 0 as the opening balance. A tester broke that (XR3), with a founder who had spent hers. It is now taken only from a gateway with all the past.
+
 **Test.** `lab/example-bridge/check.py`: the user `founder`, and two newcomers whose statements lack the past.
 
 **Cost.** A database of the earlier version reads its statements once more.

@@ -241,6 +241,10 @@ The costs here are summaries, and most have not been measured.
 | 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | open | Nothing yet. |
 | 440 | [Hangs and wrong answers that outside testers showed, and that nobody has worked on yet](440-what-outside-testers-left-open.md) | open | Nothing yet. |
 | 441 | [`may-leave` frees a former signer when replicas go silent](441-silent-replicas-free-a-former-signer.md) | open | Nothing yet. |
+| 442 | [A motion was called void on unconfirmed blocks, so a debt was paid twice](442-void-on-unconfirmed-blocks.md) | fixed | A refusal waits a moment for the members. |
+| 443 | [A motion that rules 3 called void can be carried after the upgrade](443-a-void-motion-outlives-the-upgrade.md) | open | Nothing yet. |
+| 444 | [A cut that drops an unconfirmed upgrade stops service](444-a-cut-that-drops-an-upgrade.md) | open | Nothing yet. |
+| 445 | [Two tests of forks each failed once on a very busy host, and two checks are milder](445-two-fork-tests-failed-on-a-busy-host.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

@@ -1,0 +1,16 @@
+# 445. Two tests of forks each failed once on a very busy host, and two checks are milder
+
+**Status:** open.
+
+**Found** by a whole run of CI beside other work, at a load of 145 to 185 on 32 processors. Neither test has been changed. Both causes are inferred.
+
+**`a_confirmed_entry_outlives_those_disks_although_one_member_never_had_it`** waited in vain for its first append. Three replicas had gone back to old disks. The fourth began to vote at block 11, and its engine then gave a block 12, which its log had lacked. The other three had taken block 11 for their floor, and made a rival block 12. Three replicas then halted at the fork, as they should. So a replica's head seems to leave out what only its engine's journal holds, if it is killed between the two writes. That takes more than f old disks, and the test also has the replicas ignore the members. The fix to try is to show the journal's newest certificate too.
+
+**`replicas_that_have_forked_below_a_confirmed_block_serve_again_after_a_cut`** waited 180 s for the false branch to outgrow the true one. The false one has no load, so after 15 s it makes one block in 2.5 s, and reaches about 220 blocks. The true one had 140 to 146 in four later runs, which passed. On a slow host it runs under load for longer, and so gets out of reach.
+
+**Milder than before,** by second readers:
+
+- `Devnet::cut` leaves out any signer whose `cut stop` names a doubt, so a false refusal passes there. It should do so only for one that was wiped or restored.
+- Since batches of memos are held, `deposit_burst` pays one account in each transaction. Its 10,000 deposits reach about ten accounts, where they reached 10,000. Numbered addresses would restore that.
+
+**Cost.** Nothing yet.
