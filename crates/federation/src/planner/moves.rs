@@ -4,8 +4,7 @@
 //! Anyone can pay an old address for ever. So moves go apart from other coins, borrow nothing, and delay no retirement,
 //! and only valuable coins may take what the reserve needs for a handover.
 //!
-//! If former members spend one of a move's coins, it can never be mined, and P1 gives the rest to no other. So each deposit
-//! moves alone, but for dust, and for small ones in a flood.
+//! If former members spend one of a move's coins, it can never be mined, and P1 gives the rest to no other. So a valuable coin moves alone.
 
 use std::collections::BTreeMap;
 
@@ -17,14 +16,14 @@ use super::{
     reshape::RESHAPES_PER_REVIEW,
 };
 use crate::{
-    Epoch, FeeRate, Planned, Purpose, State,
+    Epoch, FeeRate, Purpose, State,
     coin::Coin,
     deposits::Place,
     transaction::{DUST, HOOK, Size},
+    vault::Flight,
 };
 
-/// A key gets this many moves of one coin for each ledger block, so that a flood of deposits is no flood of transactions.
-/// Further coins wait if they are valuable, and otherwise share moves.
+/// With this many of a key's moves in flight, further coins share moves, so that a flood of deposits is no flood of transactions.
 const MAX_LONE_MOVES: usize = 64;
 
 fn least_to_move(fee_rate: FeeRate) -> Amount {
@@ -65,18 +64,12 @@ impl State {
             }
         }
         for (signer, mut coins) in movable {
-            let is_lone_move =
-                |it: &Planned| it.is_best_effort() && it.signer == signer && it.inputs.len() == 1;
-            let recent = self.vault.flights().filter(|it| it.planned.planned_tip >= self.tip());
-            for lone in recent.filter(|it| is_lone_move(&it.planned)).count().. {
-                let Some(first) = coins.first() else { break };
+            let is_its_move = |it: &&Flight| it.planned.is_best_effort() && it.planned.signer == signer;
+            for in_flight in self.vault.flights().filter(is_its_move).count().. {
                 let bounds = self.bounds(Amount::MAX_MONEY);
-                let (lean, is_valuable) = (self.beside_a_handover(bounds), bounds.is_valuable(first));
+                let lean = self.beside_a_handover(bounds);
                 let is_alone =
-                    lone < MAX_LONE_MOVES && (is_valuable || first.amount >= self.params.min_deposit);
-                if is_valuable && !is_alone {
-                    break;
-                }
+                    in_flight < MAX_LONE_MOVES && coins.first().is_some_and(|it| bounds.is_valuable(it));
                 let next = || coins.iter().copied().take(if is_alone { 1 } else { coins.len() });
                 let valuable = || cut(next().take_while(|it| bounds.is_valuable(it)), bounds);
                 let Some(Cut { inputs, outputs }) = cut(next(), lean).or_else(valuable) else {

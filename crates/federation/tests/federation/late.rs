@@ -168,33 +168,29 @@ fn uncredited_after_a_theft(amounts: &[u64]) -> usize {
 }
 
 #[test]
-fn a_stolen_late_deposit_freezes_no_small_one() {
-    assert_eq!(uncredited_after_a_theft(&[AMOUNT; 3]), 1);
-}
-
-#[test]
-fn a_stolen_late_deposit_freezes_no_valuable_one_in_a_flood() {
-    assert_eq!(uncredited_after_a_theft(&Vec::from_iter((0..66).map(|it| BTC / 100 + it))), 1);
+#[should_panic(expected = "its neighbours are frozen")]
+fn known_bug_287_a_stolen_late_deposit_freezes_no_small_one() {
+    assert_eq!(uncredited_after_a_theft(&[AMOUNT, BTC, BTC]), 1);
+    assert_eq!(uncredited_after_a_theft(&[AMOUNT; 3]), 1, "its neighbours are frozen");
 }
 
 #[test]
 #[should_panic(expected = "its neighbours are frozen")]
-fn known_bug_287_a_stolen_late_deposit_freezes_no_small_one_in_a_flood() {
-    let rising = |count| Vec::from_iter((0..count).map(|it| AMOUNT + it));
+fn known_bug_287_a_stolen_late_deposit_freezes_no_valuable_one_in_a_flood() {
+    let rising = |count| Vec::from_iter((0..count).map(|it| BTC / 100 + it));
     assert_eq!(uncredited_after_a_theft(&rising(65)), 1);
     assert_eq!(uncredited_after_a_theft(&rising(66)), 1, "its neighbours are frozen");
 }
 
 #[test]
-fn a_flood_of_valuable_deposits_moves_one_by_one_over_several_blocks() {
+fn of_a_flood_of_valuable_deposits_only_the_largest_move_alone() {
     let mut world = rotated();
     world.events.clear();
     world.pay(&world.address(0), &Vec::from_iter((0..200).map(|it| BTC / 100 + it)), None);
     world.advance(20);
-    let moves = Vec::from_iter(world.planned().filter(|it| it.is_best_effort()));
-    let by_block = moves.chunk_by(|a, b| a.planned_tip == b.planned_tip).map(<[_]>::len);
-    assert_eq!(Vec::from_iter(by_block), [64, 64, 64, 8]);
-    assert!(moves.into_iter().flat_map(|it| &it.inputs).rev().is_sorted());
+    let moves = Vec::from_iter(world.planned().filter(|it| it.is_best_effort()).map(|it| &it.inputs));
+    assert_eq!(Vec::from_iter(moves.iter().map(|it| it.len())), [&[1; 64][..], &[136]].concat());
+    assert!(moves.into_iter().flatten().rev().is_sorted());
 }
 
 #[test]

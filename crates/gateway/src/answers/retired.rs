@@ -87,8 +87,7 @@ fn why_unmoved(state: &State, held: &Held, least: Amount) -> Option<(Epoch, &'st
             let is_stuck = age > MOVE_BLOCKS || state.failed_bequests(epoch).is_some();
             is_stuck.then_some("its key is not inherited, and the former members who hold it do not sign")
         }
-        (Place::Apart, _) => is_overdue
-            .then_some("larger ones go first, fees are too high for them, or the reserve cannot pay"),
+        (Place::Apart, _) => is_overdue.then_some("fees are too high for them, or the reserve cannot pay"),
         (Place::Moving, _) => is_overdue.then_some("their move is not signed or not mined"),
     };
     Some((epoch, why?))
