@@ -15,4 +15,4 @@ With a signer's configuration, `stop --join`, `new`, `check`, `finish` and `inst
 
 **Cost.** Scripts must add `--not-restored`. Each step replays from the signer's newest snapshot once more.
 
-**Left.** A whole old folder shows nothing. If 2t − n operators give their word wrongly, and no holder runs a step before the others go on, the blocks are lost. Reports lag, so a holder cannot prove its very last blocks confirmed. It compares positions, and not branches. A node takes a valid cut that someone else puts beside its genesis file.
+**Left.** A whole old folder shows nothing. If 2t − n operators give their word wrongly, and no holder runs a step before the others go on, the blocks are lost. Reports lag, so a holder cannot prove its very last blocks confirmed. [330](330-a-cut-deleted-a-holders-blocks.md) extends the check to branches, and to the signer itself.

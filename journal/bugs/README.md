@@ -185,6 +185,7 @@ The costs here are summaries, and most have not been measured.
 | 327 | [`chown -R` changed how a federation restarted](327-chown-changed-how-a-signer-started.md) | fixed | As for bug 136. |
 | 328 | [Voting replicas spoke for a silent holder](328-voting-replicas-spoke-for-a-silent-holder.md) | fixed | As for bug 136. |
 | 329 | [A fuller copy of a cut broke the nodes that ran on the first](329-a-fuller-cut-file-broke-running-nodes.md) | fixed | One open file for each cut. |
+| 330 | [A signer took a cut that dropped its confirmed blocks, and deleted them](330-a-cut-deleted-a-holders-blocks.md) | fixed, as far as a signer can tell | A signer that refuses needs an empty folder. |
 | 305 | [A move that is undone after its signers have left never settles](305-leavers-and-an-undone-move.md) | partly fixed | Every node verifies each move's signatures. |
 | 317 | [The check asked for the descriptor of a coin that was written off](317-a-descriptor-for-a-coin-written-off.md) | fixed | None. |
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |

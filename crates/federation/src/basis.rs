@@ -88,7 +88,7 @@ impl State {
     }
 
     /// Block 0 has no name, since it is the same in every log that starts from the genesis file.
-    pub(crate) fn block_name(&self, position: Position) -> Option<BlockName> {
+    pub fn block_name(&self, position: Position) -> Option<BlockName> {
         let age = usize::try_from(self.position.0.checked_sub(position.0)?).ok()?;
         let RecentBlocks(names) = &self.recent_blocks;
         names.get(names.len().checked_sub(1)?.checked_sub(age)?).copied()

@@ -77,6 +77,11 @@ pub enum Error {
          `bookmarks` from a machine where the cut is installed"
     )]
     NoWayTo(Position),
+    #[error(
+        "a cut after block {last_kept} would undo confirmed blocks: your signer can prove that block {confirmed} was confirmed, and \
+         the cut ends before it or is of another branch. Tell the others, and have the draft made at a stop that keeps that block"
+    )]
+    Undoes { last_kept: Position, confirmed: Position },
     #[error("{}: {bad}", file.display())]
     BadCut { file: PathBuf, bad: BadCut },
     #[error(transparent)]

@@ -1,5 +1,6 @@
-//! How a node takes a cut: it checks the file against its own log, notes the cut in its data folder, and deletes what it has of the
-//! dropped branch. It does so only while it starts, so that nothing in its memory is of that branch. A file that fails changes nothing.
+//! How a node takes a cut: it checks the file against its own log, notes the cut in its data folder, and leaves the dropped branch,
+//! whose records a signer sets aside. It does so only while it starts, so that nothing in its memory is of that branch.
+//! A file that fails changes nothing.
 //!
 //! The note is `cut-TERM-HASH.taking` until all is deleted, and then `cut-TERM-HASH`. Either keeps the node from going back, and from
 //! taking a rival cut.
@@ -15,7 +16,7 @@ use federation::{Key, Position, State};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::file::CutFile;
+use super::{evidence, file::CutFile};
 use crate::{
     Doubt, Error, Federation, Progress,
     anchor::Anchor,
@@ -123,6 +124,9 @@ impl Folder {
                 format!("it is by the committee of epoch {}, which has been relieved", active.epoch);
             return Err(Error::file(&file.path, problem));
         }
+        if self.signer.is_some() {
+            evidence::check_branch(&own, &self.path, &file, &parent)?;
+        }
 
         let is_kept = |block: &_| supposed.leads(&parent.state, *block, parent.anchor(), None, |_| ());
         let mut snapshots = self.snapshots(&opening.state)?.map(|snapshot| snapshot.anchor());
@@ -151,13 +155,8 @@ impl Folder {
         let volume =
             parent.state.volumes().rfind(|volume| volume.base <= *records_to).expect("one starts at 0");
         let (records, height) = (Records::at(&self.path), records_to.since(volume.base));
-        // Not to be known as kept is not to be dropped. Only what comes after the cut is, and what its file holds is safe there.
-        let may_be_needed = |number, first| {
-            parent.state.volumes().nth(number as usize).is_some_and(|volume| {
-                volume.base + first <= file.cut().position && file.part(&volume.namespace.0, first).is_none()
-            })
-        };
-        records.copy_aside((volume.number, height), file.cut().term + 1, may_be_needed)?;
+        // Reports lag, so any of them may be confirmed although nothing here proves it.
+        records.copy_aside((volume.number, height), file.cut().term + 1)?;
         records.drop_after(volume.number, height)?;
         let store = Store::open(&self.path, None)?;
         let mut dropped = store.list()?.into_iter().filter(|it| it.position > *snapshots_to);
@@ -215,7 +214,7 @@ fn note(federation: &Federation, data_dir: &Path, file: &CutFile) -> PathBuf {
 }
 
 /// Whether the folder has any note of the cut after this federation's last.
-fn has_note(federation: &Federation, data_dir: &Path) -> Result<bool, Error> {
+pub(super) fn has_note(federation: &Federation, data_dir: &Path) -> Result<bool, Error> {
     let start = format!("cut-{}-", federation.term() + 1);
     Ok(names(data_dir)?.iter().any(|name| name.starts_with(&start)))
 }

@@ -26,7 +26,7 @@ use federation::{
 use self::file::CutFile;
 pub(crate) use self::make::export;
 pub use self::{
-    evidence::{check_memory, known_confirmed},
+    evidence::{check_keeps, check_memory, check_reaches},
     file::read_exported,
     make::{fill, install, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},
     stop::{freeze, stop_in},

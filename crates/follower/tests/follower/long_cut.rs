@@ -4,16 +4,17 @@ use std::{fs, ops::Range, path::PathBuf};
 
 use bulletin::{Record, export::Header};
 use federation::{
-    Committee, Digest, Entry, Key, Position, RULES, Term, Timestamp,
+    Committee, Digest, Entry, Key, Position, RULES, Statement, Term, Timestamp,
     cut::{BadCut, BadStop, Cut, SignedCut, Stop},
     genesis::Charter,
 };
-use follower::{Error, Federation, anchor::Anchor, cut, records::Batch, snapshots::Snapshot};
+use follower::{Doubt, Error, Federation, anchor::Anchor, cut, records::Batch, snapshots::Snapshot};
 
 use crate::{
+    dissent::report,
     forger::Forgery,
     member::Member,
-    site::{Site, eventually, patiently, until},
+    site::{Site, eventually, follow_until, patiently, until},
 };
 
 const BLOCKS: usize = 4_400;
@@ -60,6 +61,37 @@ impl Log {
         fs::create_dir_all(&folder).unwrap();
         let name = (places.start + 1).to_string();
         fs::write(folder.join(name), Batch::encode(&self.records[places], Some(self.tip.anchor()))).unwrap();
+    }
+
+    /// Gives the signer `holder` a branch that shares this log's first blocks, and says what its one file holds. So many members
+    /// report the block `reported` there.
+    fn branch(&self, shared: usize, reported: usize, reporters: usize) -> Vec<u8> {
+        let mut state = self.site.afresh().opening_state().unwrap();
+        let (mut forgery, mut hash) = (Forgery::new(state.id().0, &self.site.key.0), [0; 32]);
+        let (blocks, mut reports) = (shared + 20, Vec::new());
+        for place in 0..blocks {
+            let (time, sealed): (_, Vec<Vec<u8>>) =
+                match self.records[..shared].get(place).map(Record::to_block) {
+                    Some(block) => (block.timestamp_ms, block.entries.iter().map(|it| it.to_vec()).collect()),
+                    None => (place as u64 + 2, std::mem::take(&mut reports)),
+                };
+            let open = |it: &Vec<u8>| Entry::open(it, state.id()).unwrap();
+            let entries: Vec<_> = sealed.iter().map(open).collect();
+            hash = forgery.push(time, &sealed);
+            state.apply(&hash, Timestamp(time), federation::volume::size_of(&sealed), &entries);
+            if place + 1 == reported {
+                let seal = |it: &Member| Statement::Report(report(&state)).seal(&state, &it.identity);
+                reports = self.members[..reporters].iter().map(seal).collect();
+            }
+        }
+        assert_eq!(state.confirmed_by_reports().0, if reporters < 3 { 0 } else { reported as u64 });
+        let frames = &mut &forgery.frames()[..];
+        let records = Vec::from_iter((0..blocks).map(|_| Record::read(frames).unwrap()));
+        assert_eq!(records[shared - 1].to_block().hash, self.anchor(shared).hash);
+        let bytes = Batch::encode(&records, Some(Anchor { position: state.position(), hash }));
+        fs::create_dir_all(self.site.path("holder/records/0")).unwrap();
+        fs::write(self.site.path("holder/records/0/1"), &bytes).unwrap();
+        bytes.to_vec()
     }
 
     fn archive(&self) {
@@ -293,5 +325,38 @@ async fn a_cut_that_changes_the_rules_leaves_a_snapshot_for_the_next_release() {
         let stopped = until(&mut log.take(options).await, |_| false).await;
         assert!(matches!(stopped, Err(Error::Rules(other)) if other.0 == RULES.next()));
         assert_eq!(log.site.snapshots(name).pop().unwrap().position, Position(301));
+    }
+}
+
+/// The cut is too low, or is higher but on another branch, or is so much higher that its state has forgotten the fork.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_and_its_commands_refuse_a_cut_that_lacks_a_block_which_it_can_prove_confirmed() {
+    for (blocks, shared) in [(300, 300), (300, 100), (BLOCKS, 100)] {
+        let log = Log::new(blocks);
+        let (held, file) = (log.branch(shared, shared + 1, 3), log.write("final"));
+        cut::install(&log.federation(), &file).unwrap();
+        let refusal = cut::check_keeps(&log.site.afresh(), &log.site.path("holder"), &file);
+        assert!(matches!(refusal, Err(Error::Undoes { .. })), "{refusal:?}");
+        let mut holder = log.site.follow(log.site.signer("holder")).await;
+        let kept = fs::read(log.site.path("holder/records/0/1"));
+        assert!(kept.is_ok_and(|it| it == held), "it has given up confirmed blocks");
+        let progress = holder.progress();
+        follow_until(&mut holder, || progress.doubt() == Some(Doubt::RefusedCut(Term(1)))).await;
+    }
+}
+
+/// Reports lag, so blocks may be confirmed although too few have reported them, or all have reported only earlier ones.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_without_such_proof_takes_the_cut_and_sets_aside_all_that_it_drops() {
+    for (blocks, shared, reported, reporters) in
+        [(300, 300, 300, 4), (300, 100, 101, 2), (300, 100, 100, 4), (BLOCKS, 100, 100, 4)]
+    {
+        let log = Log::new(blocks);
+        let (held, file) = (log.branch(shared, reported, reporters), log.write("final"));
+        cut::check_keeps(&log.site.afresh(), &log.site.path("holder"), &file).unwrap();
+        cut::install(&log.federation(), &file).unwrap();
+        drop(log.take(log.site.signer("holder")).await);
+        let aside = fs::read(log.site.path("holder/before-cut-1/records/0/1"));
+        assert!(aside.is_ok_and(|it| it == held), "it has deleted blocks that may be confirmed");
     }
 }

@@ -70,7 +70,7 @@ impl Draft {
         let cut =
             Cut { replicas: self.replicas.apply(state)?, rules: self.rules.unwrap_or(today.rules), ..today };
         state.check_unsigned_cut(&cut)?;
-        signer.check_keeps(cut.term, cut.position)?;
+        signer.check_reaches(cut.term, cut.position)?;
         check_release(&cut)?;
         check_is_free(out, &cut)?;
         let signed = SignedCut { cut, stops, approvals: Vec::new() };

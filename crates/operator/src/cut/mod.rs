@@ -57,7 +57,7 @@ impl OwnSigner {
     /// Stops at another member's anchor, and so disowns whatever else this signer has confirmed. That makes it faulty.
     pub fn stop_with(&self, other: &Path, out: &Path) -> Result<Stop> {
         let Stop { term, position, hash, .. } = read_stop(other, self.id())?;
-        self.check_keeps(term, position)?;
+        self.check_reaches(term, position)?;
         follower::cut::stop_in(&self.federation, &self.data_dir, term)?;
         self.write_stop(Stop::sign(self.id(), term, position, hash, &self.keys.identity), out)
     }
@@ -68,22 +68,17 @@ impl OwnSigner {
         Ok(Summary { filled, ..check(&self.federation, path)? })
     }
 
-    /// Refuses a cut that drops what this signer knows to be confirmed. Else it adds to the file the blocks that it lacks and this
-    /// signer holds, and says whether there were any. Every step that has a signer at hand does this.
+    /// Adds to a cut's file the blocks that it lacks and this signer holds, and says whether there were any. It refuses a cut that
+    /// drops what this signer knows to be confirmed. Every step that has a signer at hand does this.
     pub fn fill(&self, path: &Path) -> Result<bool> {
-        let Cut { term, position, .. } = follower::cut::read(path)?.cut;
-        self.check_keeps(term, position)?;
-        Ok(follower::cut::fill(&self.federation, &self.data_dir, path)?)
+        // Without the added blocks, there may be no way to the cut's state.
+        let filled = follower::cut::fill(&self.federation, &self.data_dir, path)?;
+        follower::cut::check_keeps(&self.federation, &self.data_dir, path)?;
+        Ok(filled)
     }
 
-    fn check_keeps(&self, term: Term, last_kept: Position) -> Result<()> {
-        let confirmed = follower::cut::known_confirmed(&self.federation, &self.data_dir, term)?;
-        ensure!(
-            confirmed <= last_kept,
-            "a cut after block {last_kept} would undo confirmed blocks: your signer can prove that block {confirmed} was \
-             confirmed. Tell the others, and have the draft made at a stop that is at least that high"
-        );
-        Ok(())
+    fn check_reaches(&self, term: Term, last_kept: Position) -> Result<()> {
+        Ok(follower::cut::check_reaches(&self.federation, &self.data_dir, term, last_kept)?)
     }
 
     fn id(&self) -> &Digest {
