@@ -1,4 +1,4 @@
-# 445. Two tests of forks each failed once on a very busy host, and two checks are milder
+# 445. Two tests of forks each failed once on a very busy host, and some checks are milder
 
 **Status:** open.
 
@@ -12,5 +12,6 @@
 
 - `Devnet::cut` leaves out any signer whose `cut stop` names a doubt, so a false refusal passes there. It should do so only for one that was wiped or restored.
 - Since batches of memos are held, `deposit_burst` pays one account in each transaction. Its 10,000 deposits reach about ten accounts, where they reached 10,000. Numbered addresses would restore that.
+- The Python checkers believe `opening_tip` with no bound, the state machine's tests believe a forfeit's `refund`, and no checker in the lab knows `move_abandoned`.
 
 **Cost.** Nothing yet.

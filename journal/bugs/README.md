@@ -177,7 +177,7 @@ The costs here are summaries, and most have not been measured.
 | 313 | [The last founder's `join` failed once the others had started](313-the-last-founder-cannot-join.md) | fixed | In the first segment, `config check` only warns of a stalled log while a replica is down. |
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | fixed | The reserve forgoes a little of the smallest deposits' fees at the highest rate. |
 | 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | Nothing. |
-| 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | partly fixed | Small moves cost twice as much. In a flood, valuable deposits move at 64 a block. |
+| 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open; a fix was undone | Nothing. |
 | 288 | [Replicas that had all lost their disks founded a rival log](288-emptied-replicas-found-a-rival-log.md) | fixed | A founding waits for every signer, or a waiver. |
 | 324 | [Stops from restored folders cut confirmed blocks away](324-a-stop-from-a-restored-folder.md) | fixed, as far as a program can tell | Scripts must give `--not-restored`. |
 | 325 | [A signer that had stopped for a cut denied every block](325-a-stopped-signer-denied-every-block.md) | fixed | It may have to be waived. |
@@ -245,7 +245,7 @@ The costs here are summaries, and most have not been measured.
 | 442 | [A motion was called void on unconfirmed blocks, so a debt was paid twice](442-void-on-unconfirmed-blocks.md) | fixed | A refusal waits a moment for the members. |
 | 443 | [A motion that rules 3 called void can be carried after the upgrade](443-a-void-motion-outlives-the-upgrade.md) | open | Nothing yet. |
 | 444 | [A cut that drops an unconfirmed upgrade stops service](444-a-cut-that-drops-an-upgrade.md) | open | Nothing yet. |
-| 445 | [Two tests of forks each failed once on a very busy host, and two checks are milder](445-two-fork-tests-failed-on-a-busy-host.md) | open | Nothing yet. |
+| 445 | [Two tests of forks each failed once on a very busy host, and some checks are milder](445-two-fork-tests-failed-on-a-busy-host.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

@@ -9,10 +9,12 @@ use federation::{
     accounts::{Accounts, MAX_CHANGES},
 };
 use follower::{Reader, snapshots::Snapshot};
+use keys::SignerKeys;
 use rand::seq::SliceRandom;
-use tokio::task::block_in_place;
+use tokio::task::{JoinSet, block_in_place};
 
 use super::full_blocks;
+use crate::devnet::{KEY_FILE, PASSPHRASE};
 use crate::{Depositors, Devnet, Recorder, Role, depositors::BUSY_ACCOUNTS, patiently};
 
 /// The busy accounts, and one that has all the rest of the money.
@@ -30,7 +32,16 @@ pub(super) async fn let_join(devnet: &Devnet, depositors: Depositors, with_addre
     let accounts = block_in_place(|| share_out(founded, depositors, with_addresses))?;
     let opening = State::new(&federation.genesis, accounts);
     devnet.start_together(&devnet.names(Role::Bulletin))?;
+    // The replicas begin only once every signer has said that it has no block, which is true.
+    let mut answering = JoinSet::new();
+    for name in devnet.names(Role::Signer) {
+        let (folder, cluster) = (devnet.dir().join(name), federation.cluster());
+        let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
+        let member = follower::member::new(federation.genesis.id, keys.identity.into());
+        answering.spawn(async move { member.attend(&cluster).await });
+    }
     let first = patiently("the first block", async { Ok(Reader::new(federation).next().await?) }).await?;
+    answering.shutdown().await;
     let mut state = opening.clone();
     state.apply(&first.hash, Timestamp(first.timestamp_ms), federation::volume::size_of(&first.entries), []);
     block_in_place(|| {
