@@ -5,7 +5,7 @@ use std::{fs, net::TcpStream};
 use federation::{Checkpoint, Digest, Position, Statement};
 use follower::{Error, Follower, Options, snapshots::Snapshot};
 
-use crate::site::{Site, eventually, follow_until, patiently, unconfirmed, until};
+use crate::site::{Site, eventually, follow_until, patiently, until};
 
 /// Runs node `n` until it has taken this many snapshots, and gives those that it has kept.
 async fn take_snapshots(site: &Site, count: usize) -> Vec<Checkpoint> {
