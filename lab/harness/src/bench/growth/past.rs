@@ -9,7 +9,7 @@ use federation::{
     accounts::{Accounts, MAX_CHANGES},
 };
 use follower::{Reader, snapshots::Snapshot};
-use keys::SignerKeys;
+use keys::{KeyFile, SignerKeys};
 use rand::seq::SliceRandom;
 use tokio::task::{JoinSet, block_in_place};
 
