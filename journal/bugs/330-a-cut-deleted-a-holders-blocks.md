@@ -11,6 +11,7 @@
 **Fix.** Every file of records that a cut shortens is first copied durably to `before-cut-N`. The signer and its commands run one check, also when the file is installed already: the cut's branch must have the very block that the signer's reports confirm. A report names its block, so a branch of fewer than t members proves nothing, and they leave it as before.
 
 **Tests.** `a_signer_and_its_commands_refuse_a_cut_that_lacks_a_block_which_it_can_prove_confirmed` and `a_signer_without_such_proof_takes_the_cut_and_sets_aside_all_that_it_drops`.
+The half of the first that starts a signer also passes without the fix, and we do not know why, so it must be made again. The tester's own case for XS2 does show the signer's refusal, in one run.
 
 **Cost.** A signer that refuses is out until it gets an empty folder, and new replicas wait for that or a waiver. A cut needs room for the dropped records and up to about 16 MiB more, and further replays from the newest snapshot.
 

@@ -10,6 +10,6 @@
 
 **Fix.** `Log::mark_failure` marks those too, and says to make no second motion.
 
-**Test.** `nobody_is_told_to_make_a_motion_anew_on_the_word_of_unconfirmed_blocks`.
+**Test.** `nobody_is_told_to_make_a_motion_anew_on_the_word_of_unconfirmed_blocks`. It has not been run without the fix. The tester's first case now gets the new words, and its second pays once.
 
 **Cost.** A refusal waits a moment for the members.
