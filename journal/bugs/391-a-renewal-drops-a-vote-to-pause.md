@@ -1,6 +1,6 @@
 # 391. A key renewal drops a vote to pause
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an outside tester (TO1).
 
@@ -8,6 +8,8 @@
 
 **Cause.** `hand_over_pause` keeps votes by identity key, and makes up for lost ones only if the pause was on. No event tells of a dropped vote.
 
-**Untried fix.** Give the vote to the new card with the same name or custodian. The harness and the outside checker must learn that too.
+**Fix.** A vote passes to the new card with the same identity or the same name. We did not go by the custodian, whose key can be renewed too. Both checkers know the rule.
 
-**Test.** `known_bug_391_a_vote_to_pause_outlasts_the_renewal_of_its_key`.
+**Test.** `a_vote_to_pause_outlasts_the_renewal_of_its_key`, which failed before.
+
+**Cost.** A member whose stolen key has voted must withdraw that vote with its new key.

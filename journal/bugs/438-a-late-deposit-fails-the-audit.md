@@ -1,6 +1,6 @@
 # 438. A large late deposit fails the audit until its key is inherited
 
-**Status:** open.
+**Status:** fixed.
 
 **Found** by an outside reader, as L20. It then failed one run of `lab/outside/run --profile amended`, with an unoptimised build on a very busy host.
 
@@ -8,8 +8,10 @@
 
 **Cause.** `shortfall` includes `frozen_held`, as it did under rules 3, and a key counts as frozen from its retirement until its bequest.
 
-**Fix to try.** None has been built. Held money should count as short only once a bequest has failed. Until then that check can fail whenever a large deposit is late, and an audit falls into those seconds.
+It then failed the same check in CI, with 150.51 BTC under the retired key.
 
-**Tests.** None yet.
+**Fix.** Held money counts as short only while some key's bequest has failed. We did not take it out of the shortfall for good, since an audit would then pass after the holders had left. The audit still says "NOT IN FULL" meanwhile.
 
-**Cost.** Nothing yet.
+**Tests.** `a_late_fortune_is_no_shortfall_until_its_keys_holders_have_failed`, which failed before. Two older checks of the shortfall now let a bequest fail first, and one about a key that is still being proven expects none. The outside check is unchanged.
+
+**Cost.** If holders have left, the shortfall shows only after their first bequest's deadline.

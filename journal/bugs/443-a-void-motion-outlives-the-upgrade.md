@@ -1,6 +1,6 @@
 # 443. A motion that rules 3 called void can be carried after the upgrade
 
-**Status:** open.
+**Status:** fixed.
 
 **Found** by the tester of bug 381, as XR1.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The upgrade voids motions only if the log was ever cut.
 
-**Fix to try.** None has been built. Closing the open motions is not enough, since approvals may not have been handed in. The basis of a vote must cover the version of the rules. Until then the changelog has a step: wait a week, or rotate.
+**Fix.** The upgrade closes every open motion. That is not enough, since approvals may not have been handed in, so the basis of a vote also covers the rules once they differ from the first volume's. A federation that was never upgraded keeps its bases.
 
-**Tests.** None yet.
+**Test.** `no_approval_outlives_the_upgrade_whether_or_not_it_was_handed_in`, which failed before. It replaces one that demanded the opposite.
 
-**Cost.** Nothing yet.
+**Cost.** Motions that are open at an upgrade must be made anew.

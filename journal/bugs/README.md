@@ -215,7 +215,7 @@ The costs here are summaries, and most have not been measured.
 | 388 | [A payment to an unopened address was unseen, or went to a stranger](388-a-payment-before-its-opening.md) | partly fixed | Every federation scans for numbered addresses. A reorganisation can get a payment held that closely follows its opening. |
 | 389 | [A key that a slow move had reached could not be forfeited](389-a-key-that-cannot-be-forfeited.md) | fixed | A new field in `forfeited`. |
 | 390 | [A coin that is written off is never swept](390-a-written-off-coin-is-never-swept.md) | open |  |
-| 391 | [A key renewal drops a vote to pause](391-a-renewal-drops-a-vote-to-pause.md) | open | |
+| 391 | [A key renewal drops a vote to pause](391-a-renewal-drops-a-vote-to-pause.md) | fixed | A member whose stolen key has voted must withdraw that vote with its new key. |
 | 400 | [A snapshot that claims to reshare the key is trusted](400-a-false-resharing-is-trusted.md) | fixed | A snapshot repeats its key's dealings: 0.8 MB at 67-of-100. Opening one checks them. |
 | 401 | [One transcript can be cut into dealings that give any key](401-regrouped-dealings-give-any-key.md) | fixed | Nothing beyond bug 400's. |
 | 402 | [A false snapshot crashes `log bookmark`](402-a-false-snapshot-crashes-the-command.md) | fixed | Nothing beyond bug 400's. |
@@ -238,14 +238,17 @@ The costs here are summaries, and most have not been measured.
 | 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
 | 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
-| 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | open | Nothing yet. |
+| 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | fixed | If holders have left, the shortfall shows only after their first bequest's deadline. |
 | 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | open | Nothing yet. |
 | 440 | [Hangs and wrong answers that outside testers showed, and that nobody has worked on yet](440-what-outside-testers-left-open.md) | open | Nothing yet. |
 | 441 | [`may-leave` frees a former signer when replicas go silent](441-silent-replicas-free-a-former-signer.md) | open | Nothing yet. |
 | 442 | [A motion was called void on unconfirmed blocks, so a debt was paid twice](442-void-on-unconfirmed-blocks.md) | fixed | A refusal waits a moment for the members. |
-| 443 | [A motion that rules 3 called void can be carried after the upgrade](443-a-void-motion-outlives-the-upgrade.md) | open | Nothing yet. |
+| 443 | [A motion that rules 3 called void can be carried after the upgrade](443-a-void-motion-outlives-the-upgrade.md) | fixed | Motions that are open at an upgrade must be made anew. |
 | 444 | [A cut that drops an unconfirmed upgrade stops service](444-a-cut-that-drops-an-upgrade.md) | open | Nothing yet. |
 | 445 | [Two tests of forks each failed once on a very busy host, and some checks are milder](445-two-fork-tests-failed-on-a-busy-host.md) | open | Nothing yet. |
+| 446 | [Steady load kept out a withdrawal in parts](446-steady-load-keeps-parts-out.md) | fixed | A payout can wait behind a full queue and one set of parts. |
+| 447 | [Without estimates, the fee rate stayed at the highest floor](447-the-rate-stayed-at-the-highest-floor.md) | fixed | None known. |
+| 448 | [After a rotation in a fee spike, the vault waits under the old key](448-the-vault-waits-for-cheap-fees.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

@@ -25,9 +25,7 @@ pub fn cover(reserves: &Reserves) -> String {
     let answer = match shortfall {
         None => "UNKNOWN until the halt has ended".into(),
         Some(Amount::ZERO) if unattended > Amount::ZERO => "NOT NOW".into(),
-        Some(Amount::ZERO) if frozen_held > Amount::ZERO => {
-            "NOT IN FULL, though the reserve could make it up".into()
-        }
+        Some(Amount::ZERO) if frozen_held > Amount::ZERO => "NOT IN FULL, though every account is".into(),
         Some(Amount::ZERO) => "yes".into(),
         Some(shortfall) => format!("NO, short by {}", sat(shortfall.to_sat())),
     };

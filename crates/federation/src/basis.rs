@@ -11,7 +11,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Basis, Digest, Key, Position, State, Statement, Term,
+    Basis, Digest, Key, Position, Rules, State, Statement, Term,
     ceremony::{Ceremony, Phase, digest_of},
     motion::Motion,
     units::BlockName,
@@ -30,7 +30,7 @@ impl State {
     pub fn basis(&self, author: &Key, statement: &Statement) -> Option<Basis> {
         match statement {
             Statement::Propose(motion) => self.basis_of_proposal(motion),
-            Statement::Approve(_) => Some(self.newest_ceremony().basis_of_votes()?.in_term(self.term())),
+            Statement::Approve(_) => Some(self.as_of_now(self.newest_ceremony().basis_of_votes()?)),
             Statement::Dealing { ceremony, .. } => self.ceremony(*ceremony)?.basis([]),
             Statement::Escrow { ceremony, .. } => {
                 let ceremony = self.ceremony(*ceremony)?;
@@ -67,7 +67,20 @@ impl State {
     /// The basis of a proposal of this motion, whoever makes it.
     pub fn basis_of_proposal(&self, motion: &Motion) -> Option<Basis> {
         let of_votes = self.ceremony(motion.ceremony)?.basis_of_votes()?;
-        Some(motion.basis_after(self.halts(), of_votes.in_term(self.term())))
+        Some(motion.basis_after(self.halts(), self.as_of_now(of_votes)))
+    }
+
+    fn as_of_now(&self, of_votes: Basis) -> Basis {
+        self.under_rules(of_votes, self.volume().rules).in_term(self.term())
+    }
+
+    /// This basis of votes, under these rules. An upgrade voids all earlier approvals, since the new rules might carry a
+    /// motion that the old ones have called void.
+    pub fn under_rules(&self, of_votes: Basis, rules: Rules) -> Basis {
+        if self.volumes[0].rules == rules {
+            return of_votes;
+        }
+        Basis(threshold::tagged_hash("custody/basis/rules/v1", &[&of_votes.0, &rules.0.to_be_bytes()]).into())
     }
 
     /// Whether this is the basis that the motion gets if the running ceremony activates its key, or after the next halt.
@@ -76,7 +89,7 @@ impl State {
         let activated =
             self.running_ceremony().filter(|it| it.id == motion.ceremony).and_then(|it| it.basis([]));
         let present = self.ceremony(motion.ceremony).and_then(|it| it.basis_of_votes());
-        activated.into_iter().chain(present).map(|it| it.in_term(self.term())).any(|of_votes| {
+        activated.into_iter().chain(present).map(|it| self.as_of_now(it)).any(|of_votes| {
             (self.halts()..=self.halts() + 1)
                 .any(|halts| motion.basis_after(halts, of_votes.clone()) == *basis)
         })

@@ -100,8 +100,9 @@ def replay_votes(facts):
                 was.add(len(votes) > tolerated)
         if position in activations:
             committee, margin = facts.committee(facts.ceremony_of(activations[position])), len(votes) - tolerated
+            voters = {names[each] for each in votes}
             names = {card["identity"]: card["name"] for card in committee["members"]}
-            tolerated, votes = len(names) - committee["threshold"], votes & names.keys()
+            tolerated, votes = len(names) - committee["threshold"], {each for each in names if each in votes or names[each] in voters}
             if margin > 0 and len(votes) - tolerated < margin:
                 votes = set(names)
         states[position] = SimpleNamespace(names={names[each] for each in votes}, paused=len(votes) > tolerated, was=was)

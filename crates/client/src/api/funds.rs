@@ -156,8 +156,8 @@ pub struct Reserves {
     /// The coins under keys that are in service, but lack a threshold of members who can sign now.
     #[schema(value_type = u64)]
     pub unattended: Amount,
-    /// What must be paid in to cover all that is owed: `missing`, `frozen` and `frozen_held` less `reserve`, or 0. Null while
-    /// the federation is halted, as it does not know yet what is lost.
+    /// What must be paid in to cover all that is owed: `missing` and `frozen` less `reserve`, or 0. While a key's bequest
+    /// has failed, `frozen_held` counts too. Null while the federation is halted, as it does not know yet what is lost.
     #[schema(value_type = Option<u64>)]
     pub shortfall: Option<Amount>,
 }

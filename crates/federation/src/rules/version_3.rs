@@ -1,6 +1,6 @@
 //! Takes over a snapshot that version 3 of the rules has left. It must accept every one, since the vote is final by then.
 
-use crate::{RULES, State, Term, addresses::OpeningTips};
+use crate::{RULES, State, addresses::OpeningTips};
 
 /// The snapshot in today's encoding, which has one more field at its end.
 pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
@@ -12,9 +12,7 @@ pub(crate) fn take_over(mut state: State) -> State {
     // Memos are now read otherwise, so members might never rebuild the chunks that they have voted for.
     state.settlement.forget_agreed_blocks();
     state.settlement.watched_addresses += state.params.address_step as u32;
-    // A cut may have dropped their approvals once, and those that they still lack no longer count.
-    if state.term() > Term(0) {
-        state.motions.void_all();
-    }
+    // Version 3 may have called them void.
+    state.motions.void_all();
     State { rules: RULES, ..state }
 }

@@ -112,6 +112,18 @@ impl World {
         paid
     }
 
+    /// Lets time pass, while no holder deals.
+    pub fn fail_a_bequest(&mut self) {
+        for _ in 0..2_000 {
+            if self.state.unbequeathed().any(|epoch| self.state.failed_bequests(epoch).is_some()) {
+                return;
+            }
+            self.post_reports();
+            self.step_by(1_000);
+        }
+        panic!("no bequest has failed");
+    }
+
     fn failures(&self) -> Vec<(AbortReason, String)> {
         let failure = |event: &Event| match event {
             Event::BequestFailed { reason, failed, .. } => Some((*reason, failed.join(" "))),
@@ -330,11 +342,26 @@ fn the_log_takes_nothing_from_a_retired_member_but_its_part_in_the_running_beque
 }
 
 #[test]
+fn a_late_fortune_is_no_shortfall_until_its_keys_holders_have_failed() {
+    let mut world = bequeathing();
+    world.unsigned.insert(Epoch(0));
+    world.pay_late(50 * BTC);
+    let books = world.state.books();
+    assert!(books.frozen_held > sats(49 * BTC) && world.failures().is_empty());
+    assert_eq!(books.shortfall, Some(Amount::ZERO));
+    world.fail_a_bequest();
+    assert!(world.state.books().shortfall > Some(sats(49 * BTC)));
+    world.bequeath();
+    assert_eq!(world.state.books().shortfall, Some(Amount::ZERO));
+}
+
+#[test]
 fn deposits_to_a_forfeited_key_are_held_and_lost_and_neither_assets_nor_debts() {
     let mut world = bequeathing();
     world.unsigned.insert(Epoch(0));
     let before = world.state.books();
     let first = world.pay_late(50 * BTC);
+    world.fail_a_bequest();
     assert!(
         world.state.books().shortfall > Some(sats(49 * BTC)) && world.state.vault().flights().count() == 1
     );

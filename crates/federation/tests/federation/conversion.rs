@@ -3,8 +3,12 @@
 
 use bitcoin::{Amount, Network, consensus};
 use federation::{
-    Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, Statement, accounts::Accounts,
-    deposits::HoldReason, governance::Action, page::Page, state::BadSnapshot,
+    Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, Statement,
+    accounts::Accounts,
+    deposits::HoldReason,
+    governance::{Action, Motion},
+    page::Page,
+    state::BadSnapshot,
 };
 
 use crate::world::World;
@@ -149,13 +153,24 @@ fn a_batch_that_has_settled_stays_credited_and_one_that_was_only_agreed_is_held(
     hand_over(world);
 }
 
+/// Rules 3 may have called its motion void, and the custodians may then have carried another in its place.
 #[test]
-fn an_open_motion_keeps_its_approvals() {
+fn no_approval_outlives_the_upgrade_whether_or_not_it_was_handed_in() {
     let mut world = take_over("open-motion");
-    let id = *world.state.open_motions().next().unwrap().0;
-    world.custodian_says(3, Statement::Approve(id));
-    world.step();
-    assert!(world.state.is_carried(&id));
+    assert_eq!(world.state.open_motions().count(), 0);
+
+    let ceremony = world.state.newest_ceremony();
+    let action = Action::Disburse { account: world.account(), amount: Amount::from_sat(10_000) };
+    let motion = Motion { ceremony: ceremony.id, expires: world.state.now() + 86_400_000, action };
+    let bases = [ceremony.basis_of_votes(), world.state.basis_of_proposal(&motion)].map(Option::unwrap);
+    for (basis, counts) in bases.iter().zip([false, true]) {
+        for member in 0..4 {
+            let custodian = &world.members[member].custodian;
+            world.outbox.push(Statement::Propose(motion.clone()).seal_on(world.state.id(), basis, custodian));
+        }
+        world.step();
+        assert_eq!(world.state.is_carried(&motion.id()), counts);
+    }
 }
 
 #[test]

@@ -103,8 +103,7 @@ fn a_keys_age_is_looked_at_only_when_the_last_approval_comes() {
 }
 
 #[test]
-#[should_panic(expected = "the vote is gone")]
-fn known_bug_391_a_vote_to_pause_outlasts_the_renewal_of_its_key() {
+fn a_vote_to_pause_outlasts_the_renewal_of_its_key() {
     let mut world = World::small();
     world.vote_to_pause([0], true);
     let renewed = Member::new(0, &mut world.rng);

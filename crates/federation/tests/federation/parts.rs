@@ -2,8 +2,10 @@
 
 use bitcoin::Amount;
 use federation::{
-    Event, FeeRate, Params, Planned, Request, RequestId, Timestamp, governance::Action, settlement::Memo,
-    withdrawals::Refusal,
+    Event, FeeRate, Params, Planned, Request, RequestId, Timestamp,
+    governance::Action,
+    settlement::Memo,
+    withdrawals::{Deferral, Refusal},
 };
 
 use crate::{
@@ -69,6 +71,21 @@ fn parts_come_after_the_open_batch_and_before_the_next() {
     world.wait(1_000);
     let order: Vec<_> = payouts(&world).iter().map(|it| (it.payments[0].sequence.0, it.turn().0)).collect();
     assert_eq!(order, [(0, 0), (1, 1), (1, 1), (1, 1), (2, 4)]);
+}
+
+/// Under steady load two turns are always unsigned.
+#[test]
+fn parts_queue_behind_ordinary_payouts_but_wait_for_other_parts() {
+    let mut world = vault(125);
+    world.unsigned.insert(federation::Epoch(0));
+    for _ in 0..3 {
+        world.withdraw(10_000);
+        world.wait(1_000);
+    }
+    assert_eq!((payouts(&world).len(), world.state.batched().count()), (2, 1));
+    let [first, second] = [(); 2].map(|()| world.withdraw(400 * COIN));
+    assert!(matches!(first, Event::Accepted { .. }), "{first:?}");
+    assert!(matches!(second, Event::Deferred { reason: Deferral::AwaitingSignatures, .. }), "{second:?}");
 }
 
 /// The last part settles first, is undone, and settles again after the others.

@@ -328,6 +328,8 @@ fn a_move_to_a_key_that_has_since_retired_is_raised_and_so_is_its_sweep() {
 
 /// It is not called covered, and yet the stranger who paid it has stopped no withdrawal.
 fn assert_only_held_money_is_frozen(world: &World) {
+    let mut world = world.clone();
+    world.fail_a_bequest();
     let books = world.state.books();
     assert!(books.frozen == Amount::ZERO && books.frozen_held > Amount::ZERO, "{books:#?}");
     let reserve = books.reserve.to_unsigned().unwrap();

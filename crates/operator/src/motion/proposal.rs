@@ -13,7 +13,7 @@ use client::{
     words::{date, sat},
 };
 use federation::governance::{Action, Motion};
-use federation::{Basis, Committee, Digest, State, Statement, Term};
+use federation::{Basis, Committee, Digest, Rules, State, Statement, Term};
 use serde::{Deserialize, Serialize};
 use service::files;
 
@@ -70,7 +70,7 @@ impl Proposal {
         Ok(proposal)
     }
 
-    /// Fails if it is from before an activation, a halt or a cut, or names another log than this state's, on which its approvals would count instead.
+    /// Fails if it is from before an activation, a halt, a cut or an upgrade, or names another log than this state's, on which its approvals would count instead.
     pub fn check_basis(&self, state: &State) -> Result<()> {
         // Its own effect may have overtaken it.
         if Standing::of(state, &self.motion) == Standing::Carried {
@@ -99,30 +99,37 @@ impl Proposal {
     }
 }
 
-/// Fails if this is a basis that the motion had before its ceremony's key was activated, or before the last halt or cut.
+/// Fails if this is a basis that the motion had before its ceremony's key was activated, or before the last halt, cut or upgrade.
 pub(super) fn check_not_overtaken(state: &State, motion: &Motion, basis: &Basis) -> Result<()> {
     let Some(ceremony) = state.ceremony(motion.ceremony) else { return Ok(()) };
     if state.basis_of_proposal(motion).as_ref() == Some(basis) {
         return Ok(());
     }
-    let stems_from = |of_votes: Option<Basis>, term: Term| {
-        of_votes.map(|it| it.in_term(term)).is_some_and(|it| {
+    let rules = state.volume().rules;
+    let stems_from = |of_votes: Option<Basis>, rules: Rules, term: Term| {
+        of_votes.map(|it| state.under_rules(it, rules).in_term(term)).is_some_and(|it| {
             (0..=state.halts()).any(|halts| motion.basis_after(halts, it.clone()) == *basis)
         })
     };
-    let is_of = |term| {
-        stems_from(ceremony.basis_of_votes(), term) || stems_from(ceremony.basis_before_activation(), term)
+    let is_of = |rules, term| {
+        stems_from(ceremony.basis_of_votes(), rules, Term(term))
+            || stems_from(ceremony.basis_before_activation(), rules, Term(term))
     };
+    let first = state.volumes().next().map_or(rules, |volume| volume.rules);
     ensure!(
-        !(0..state.term().0).map(Term).any(is_of),
-        "the motion is stale: it was made before the last cut, or under rules 3. Make a new one"
+        !(first.0..rules.0).any(|earlier| (0..=state.term().0).any(|term| is_of(Rules(earlier), term))),
+        "the motion is stale: it was made before the upgrade to rules {rules}. Make a new one"
     );
     ensure!(
-        !stems_from(ceremony.basis_of_votes(), state.term()),
+        !(0..state.term().0).any(|term| is_of(rules, term)),
+        "the motion is stale: it was made before the last cut. Make a new one"
+    );
+    ensure!(
+        !stems_from(ceremony.basis_of_votes(), rules, state.term()),
         "the motion is stale: it was made before the last halt. Make a new one"
     );
     ensure!(
-        !stems_from(ceremony.basis_before_activation(), state.term()),
+        !stems_from(ceremony.basis_before_activation(), rules, state.term()),
         "the motion is stale: it was made before epoch {} was activated. Make a new one",
         ceremony.epoch
     );

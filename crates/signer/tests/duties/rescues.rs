@@ -456,3 +456,18 @@ fn a_refused_payout_gets_its_child_although_no_node_has_an_estimate() {
     let payout = world.payouts().last().unwrap().clone();
     assert!(world.taken.contains_key(&payout.txid), "it waits for estimates");
 }
+
+#[test]
+fn a_rate_that_only_floors_have_raised_falls_with_them() {
+    let mut world = world_with(600_000);
+    world.net.nodes.iter_mut().for_each(|node| node.estimates = false);
+    world.run_for(ms(1_000));
+    let before = world.state.estimated_fee_rate();
+    for (floor, due) in
+        [(600, federation::FeeRate::per_vb(600)), (40, federation::FeeRate::per_vb(40)), (0, before)]
+    {
+        world.raise_fees(floor, true);
+        world.run_for(ms(20_000));
+        assert_eq!(world.state.estimated_fee_rate(), due);
+    }
+}

@@ -116,8 +116,12 @@ impl<'a> Pause<'a> {
 
     fn hand_over(&mut self, committee: Option<&'a Committee>, position: Position) {
         let before = self.margin();
-        self.committee = committee;
-        self.votes.retain(|voter| committee.is_some_and(|it| it.member(voter).is_some()));
+        let old = std::mem::replace(&mut self.committee, committee).into_iter().flat_map(|it| &it.members);
+        let names: HashSet<_> =
+            old.filter(|card| self.votes.contains(&card.identity)).map(|card| &card.name).collect();
+        let new = committee.into_iter().flat_map(|it| &it.members);
+        let voters = new.filter(|card| names.contains(&card.name) || self.votes.contains(&card.identity));
+        self.votes = voters.map(|card| card.identity).collect();
         self.handed_over = (self.margin() < before).then_some(position);
         let members = committee.iter().flat_map(|it| &it.members).map(|card| card.identity);
         let lacks_a_vote = |member: &Key| self.handed_over.is_some() && !self.votes.contains(member);
