@@ -168,3 +168,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. | Yes |
 | 85 | [The shorter guides](85-the-shorter-guides.md) | Each page serves one reader, and leaves out what the program itself says. | Yes |
 | 93 | [A newcomer's reading](93-a-newcomers-reading.md) | The documents sufficed to found, rotate, recover and upgrade, with guesses that they now spare the reader. | Yes |
+| 107 | [Sponsors that go on](107-sponsors-that-go-on.md) | A sponsor repeats its children, beats a rival's own rate, and waits for no disk. | Yes |

@@ -249,6 +249,11 @@ The costs here are summaries, and most have not been measured.
 | 446 | [Steady load kept out a withdrawal in parts](446-steady-load-keeps-parts-out.md) | fixed | A payout can wait behind a full queue and one set of parts. |
 | 447 | [Without estimates, the fee rate stayed at the highest floor](447-the-rate-stayed-at-the-highest-floor.md) | fixed | None known. |
 | 448 | [After a rotation in a fee spike, the vault waits under the old key](448-the-vault-waits-for-cheap-fees.md) | open | Nothing yet. |
+| 490 | [A child that miners had lost was never sent again](490-a-lost-child-was-never-sent-again.md) | partly fixed | One submission for each waiting child and block. |
+| 491 | [Under Core 28 to 30, a small child kept the sponsor's out](491-a-small-child-kept-the-sponsor-out.md) | partly fixed | Such an eviction costs up to about 1.5 times the evicted fee. |
+| 493 | [A sponsor hung behind one slow call or sync, and said that it was ready](493-a-stuck-sponsor-said-ready.md) | fixed | A long answer at under 1,000 bytes a second fails. |
+| 494 | [A stale cookie ended a starting signer](494-a-stale-cookie-ended-a-signer.md) | fixed | Nothing. |
+| 495 | [A forbidden call was blamed on the password, and the guide listed too few](495-a-forbidden-call-blamed-the-password.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

@@ -1,5 +1,6 @@
 //! JSON-RPC over HTTP.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -17,6 +18,10 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The system's buffers hide an upload's progress, so a request is given the time that it takes at this rate. A link
 /// that carries Bitcoin's blocks is several times as fast.
 const SLOWEST_UPLOAD_BYTES_PER_S: f64 = 4_000.0;
+/// An answer that keeps up this rate may take any time.
+const SLOWEST_ANSWER_BYTES_PER_S: f64 = 1_000.0;
+/// Its first bytes may come as slowly as this, for up to twice the limit on silence.
+const SLOWEST_START_BYTES_PER_S: f64 = 10.0;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Core closes a connection after 30 idle seconds, and a call that races with that is lost.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -27,7 +32,7 @@ const PAUSES_MS: [u64; 10] = [100, 400, 1_000, 2_000, 4_000, 8_000, 15_000, 30_0
 /// A handle on one Bitcoin node. Clones share a pool of kept-alive connections, and concurrent calls each take
 /// their own, so a long poll or a large transaction delays no other call. Only a [patient](Self::patient) one retries.
 ///
-/// A call times out when the node is silent, and never because the request or the answer is long.
+/// A call times out when the node is silent or its answer only trickles, and never because the request or the answer is long.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
@@ -140,16 +145,33 @@ impl Client {
     }
 
     async fn exchange_once(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {
-        let (user, password) = self.login.read()?;
+        let login = self.login.read()?;
+        let outcome = self.exchange_as(&login, request).await;
+        // A starting node may have replaced its cookie since we read it.
+        if matches!(outcome, Err(Error::Unauthorized)) {
+            let newer = self.login.read()?;
+            if newer != login {
+                return self.exchange_as(&newer, request).await;
+            }
+        }
+        outcome
+    }
+
+    async fn exchange_as(
+        &self,
+        (user, password): &(String, String),
+        calls: &impl Serialize,
+    ) -> Result<Vec<u8>, Error> {
         let post = self.http.post(self.url.clone()).basic_auth(user, Some(password));
-        let request = post.json(request).build()?;
+        let request = post.json(calls).build()?;
         let bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
         let upload = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD_BYTES_PER_S);
         let mut response = within(self.timeout.saturating_add(upload), self.http.execute(request)).await?;
         let status = response.status();
         let expected = response.content_length().unwrap_or(0).min(MAX_ANSWER_BYTES as u64);
         let mut body = Vec::with_capacity(expected as usize);
-        while let Some(chunk) = within(self.timeout, response.chunk()).await? {
+        let began = tokio::time::Instant::now();
+        while let Some(chunk) = within(self.time_left(began.elapsed(), body.len()), response.chunk()).await? {
             if body.len() + chunk.len() > MAX_ANSWER_BYTES {
                 return Err(Error::malformed("it is too long"));
             }
@@ -158,7 +180,8 @@ impl Client {
         metrics::counter!("process_received_bytes_total", "from" => "ledger").increment(body.len() as u64);
         match status {
             StatusCode::OK => Ok(body),
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Err(Error::Unauthorized),
+            StatusCode::UNAUTHORIZED => Err(Error::Unauthorized),
+            StatusCode::FORBIDDEN => Err(Error::Forbidden(methods_of(calls))),
             // Before version 28, Core sends its refusals with an error status.
             _ => match parse::<()>(&body) {
                 Err(refusal @ Error::Rpc(_)) => Err(refusal),
@@ -166,6 +189,22 @@ impl Client {
             },
         }
     }
+
+    /// How long to wait for more of an answer of which `bytes` have come in the time `spent`.
+    fn time_left(&self, spent: Duration, bytes: usize) -> Duration {
+        let at = |bytes_per_s: f64| Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+        let earned = at(SLOWEST_START_BYTES_PER_S).min(self.timeout.saturating_mul(2))
+            + at(SLOWEST_ANSWER_BYTES_PER_S);
+        self.timeout.saturating_sub(spent.saturating_sub(earned))
+    }
+}
+
+/// The methods of a call or a batch, each once.
+fn methods_of(calls: &impl Serialize) -> String {
+    let calls = serde_json::to_value(calls).unwrap_or_default();
+    let calls = calls.as_array().map_or(std::slice::from_ref(&calls), Vec::as_slice);
+    let methods: BTreeSet<_> = calls.iter().filter_map(|call| call["method"].as_str()).collect();
+    Vec::from_iter(methods).join(" or ")
 }
 
 async fn within<T>(limit: Duration, step: impl Future<Output = reqwest::Result<T>>) -> Result<T, Error> {
@@ -240,6 +279,56 @@ mod tests {
             let answer = slow_node(silence, sent).await.call::<u8>("getblock", json!([])).await;
             assert_eq!(answer, Err(Error::Unreachable("operation timed out".into())));
         }
+    }
+
+    /// A node that gives each call the next `status`, and a 7 with a `pause` before each byte. Returns its URL.
+    async fn node(pause: Duration, mut status: impl FnMut() -> u16 + Send + 'static) -> String {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            loop {
+                let mut socket = listener.accept().await.unwrap().0;
+                while socket.read_u8().await.unwrap() != b'}' {}
+                let head =
+                    format!("HTTP/1.1 {} X\r\nconnection: close\r\ncontent-length: 12\r\n\r\n", status());
+                socket.write_all(head.as_bytes()).await.unwrap();
+                for byte in br#"{"result":7}"# {
+                    tokio::time::sleep(pause).await;
+                    _ = socket.write_u8(*byte).await;
+                }
+            }
+        });
+        url
+    }
+
+    #[tokio::test]
+    async fn an_answer_that_only_trickles_times_out() {
+        let client = Client::new(&node(LIMIT / 2, || 200).await).unwrap().with_timeout(LIMIT);
+        let answer = client.call::<u8>("getblockcount", json!([])).await;
+        assert_eq!(answer, Err(Error::Unreachable("operation timed out".into())));
+    }
+
+    #[tokio::test]
+    async fn a_call_is_repeated_if_the_cookie_was_replaced_meanwhile() {
+        let folder = tempfile::tempdir().unwrap();
+        for (newer, answer) in [("__cookie__:new", Ok(7)), ("__cookie__:old", Err(Error::Unauthorized))] {
+            let file = folder.path().join("cookie");
+            std::fs::write(&file, "__cookie__:old").unwrap();
+            let (replaced, mut status) = (file.clone(), 401);
+            let url = node(Duration::ZERO, move || {
+                std::fs::write(&replaced, newer).unwrap();
+                std::mem::replace(&mut status, 200)
+            });
+            let client = Client::new(&format!("{}?cookie={}", url.await, file.display())).unwrap();
+            assert_eq!(client.call::<u8>("getblockcount", json!([])).await, answer);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_forbidden_call_is_named_and_the_password_is_not_blamed() {
+        let client = Client::new(&node(Duration::ZERO, || 403).await).unwrap();
+        let error = client.call::<u8>("getblockheader", json!([])).await.unwrap_err();
+        assert!(error.to_string().contains("does not allow getblockheader"), "{error}");
     }
 
     #[test]

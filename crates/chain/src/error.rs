@@ -53,6 +53,9 @@ pub enum Error {
     /// The node does not know this user and password.
     #[error("the ledger does not accept this user name and password")]
     Unauthorized,
+    /// The node forbids us this method, or one of a batch's.
+    #[error("the ledger does not allow {0}: see its -rpcwhitelist and -rpcallowip")]
+    Forbidden(String),
     /// The HTTP server turned the call away: 503 if it is overloaded, 413 if the request is too large.
     #[error("the ledger answered with HTTP status {0}")]
     Status(u16),

@@ -56,10 +56,12 @@ impl Market {
     /// its maker pays if fees dip meanwhile.
     pub fn bid_for(&self, need: &Need, has_own_child: bool) -> Option<Bid> {
         let planned = &need.flight.planned;
+        let rates = need.children.iter().map(|(_, child)| FeeRate::paid(child.fees.base, child.vsize));
         let bid = Bid {
             rate: self.bid,
             parent_fee: planned.fee,
             parent_vbytes: planned.vbytes,
+            rival_rate: rates.max().unwrap_or_default(),
             evicted: need.children.iter().map(|(_, child)| child.fees.descendant).max(),
         };
         let is_overdue = self.tip.since(planned.planned_tip) + BLOCKS_TO_MINE >= self.patience_blocks;
@@ -73,6 +75,8 @@ pub(crate) struct Bid {
     rate: FeeRate,
     parent_fee: Amount,
     parent_vbytes: u64,
+    /// The highest rate that a child which it evicts pays for itself.
+    rival_rate: FeeRate,
     /// The fee of what it takes the place of.
     evicted: Option<Amount>,
 }
@@ -82,9 +86,12 @@ impl Bid {
     pub fn fee(&self, coins: usize) -> Amount {
         let vbytes = child_vbytes(coins);
         let less_parents = |in_all: Amount| in_all.checked_sub(self.parent_fee).unwrap_or_default();
+        // Before version 31, Core wants a replacement's own rate above that of what it replaces.
+        let to_outrank =
+            self.evicted.map_or(Amount::ZERO, |_| (self.rival_rate + FeeRate::per_kvb(1)).of(vbytes));
         // Before version 30, Core wants 1 sat/vB on top of what is replaced.
         let to_evict = self.evicted.map_or(Amount::ZERO, |fee| fee + Amount::from_sat(vbytes));
-        let wanted = less_parents(self.rate.of(self.parent_vbytes + vbytes)).max(to_evict);
+        let wanted = less_parents(self.rate.of(self.parent_vbytes + vbytes)).max(to_evict).max(to_outrank);
         wanted.min(less_parents(cap(self.rate, self.parent_vbytes)))
     }
 }

@@ -5,8 +5,8 @@ use std::{
     collections::{BTreeMap, BTreeSet},
 };
 
-use bitcoin::{Amount, OutPoint, Txid};
-use chain::Error;
+use bitcoin::{Amount, BlockHash, OutPoint, Transaction, Txid};
+use chain::{Error, MempoolEntry};
 use federation::{
     State,
     coin::Coin,
@@ -42,7 +42,9 @@ pub struct Sponsor {
     children: BTreeMap<Txid, Vec<Coin>>,
     /// By parent: the fee that was refused, and why.
     refused: BTreeMap<Txid, (Amount, String)>,
-    last_upkeep: Option<Txid>,
+    last_upkeep: Option<Transaction>,
+    /// The block after which our waiting transactions were last submitted again.
+    announced: Option<(u32, BlockHash)>,
     /// The block since which children have lacked coins.
     short_since: Option<u32>,
 }
@@ -107,6 +109,7 @@ impl Sponsor {
             children: BTreeMap::new(),
             refused: BTreeMap::new(),
             last_upkeep: None,
+            announced: None,
             short_since: None,
         }
     }
@@ -143,6 +146,10 @@ impl Sponsor {
         let waiting: BTreeSet<Txid> =
             needs.iter().flat_map(|need| &need.children).map(|(txid, _)| *txid).collect();
         self.children.retain(|txid, _| waiting.contains(txid));
+        if self.announced != self.wallet.last_block() {
+            self.announce(&needs, &market, node)?;
+            self.announced = self.wallet.last_block();
+        }
         if needs.iter().all(|need| market.is_met_by(need)) {
             self.short_since = None;
             if needs.is_empty() && is_fresh {
@@ -166,9 +173,36 @@ impl Sponsor {
             }
         }
         if !starved.is_empty() && report.upkeep.is_none() && self.has_been_short_for_a_block() {
-            report.upkeep = self.reclaim(state, &starved, limits, node)?;
+            report.upkeep = self.reclaim(state, &market, &starved, limits, node)?;
         }
         Ok(report)
+    }
+
+    /// Core announces a transaction only when it is submitted, so miners may have lost what our node still holds. What
+    /// we rely on and a block has passed over is submitted again. The rest of the step deals with what the node lacks.
+    fn announce(&mut self, needs: &[Need], market: &Market, node: &mut impl Node) -> Result<(), Error> {
+        if self.waiting_upkeep(node)?.is_some() {
+            let _may_be_refused = node.submit(self.last_upkeep.as_slice())?;
+        }
+        let helped: Vec<_> =
+            needs.iter().filter(|it| !it.children.is_empty() && market.is_met_by(it)).collect();
+        if !helped.is_empty() {
+            self.recognise_children(needs, &mut Purse::survey(&self.wallet, node)?, node)?;
+        }
+        for need in helped {
+            for (txid, entry) in &need.children {
+                let Some(coins) = self.children.get(txid) else { continue };
+                let child = self.key.child(need.hook, coins, entry.fees.base);
+                let package = Vec::from_iter(need.flight.signed().into_iter().chain([child]));
+                let _may_be_refused = node.submit(&package)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn waiting_upkeep(&self, node: &mut impl Node) -> Result<Option<MempoolEntry>, Error> {
+        let txid = self.last_upkeep.as_ref().map(Transaction::compute_txid);
+        Ok(node.entries(txid.as_slice())?.pop().flatten())
     }
 
     fn height(&self) -> u32 {
@@ -184,12 +218,12 @@ impl Sponsor {
     fn reclaim(
         &mut self,
         state: &State,
+        market: &Market,
         lacking: &[Amount],
         mut limits: Limits,
         node: &mut impl Node,
     ) -> Result<Option<(Txid, Amount)>, Error> {
-        let market = Market::of(state);
-        let last = node.entries(self.last_upkeep.as_slice())?.pop().flatten();
+        let last = self.waiting_upkeep(node)?;
         if last.is_some_and(|last| market.is_met(last.fees.base, last.vsize)) {
             return Ok(None);
         }
@@ -334,7 +368,7 @@ impl Sponsor {
             return Ok(None);
         };
         self.short_since = self.short_since.or(Some(self.height()));
-        let last = node.entries(self.last_upkeep.as_slice())?.pop().flatten();
+        let last = self.waiting_upkeep(node)?;
         if last.as_ref().is_some_and(|last| market.is_met(last.fees.base, last.vsize)) {
             return Ok(None);
         }
@@ -379,10 +413,10 @@ impl Sponsor {
         let outputs = outputs.into_iter().map(|value| self.key.output(value)).collect();
         let transaction = self.key.spend(&upkeep.coins, outputs);
         let txid = transaction.compute_txid();
-        if node.submit(&[transaction])?.is_err() {
+        if node.submit(std::slice::from_ref(&transaction))?.is_err() {
             return Ok(None);
         }
-        self.last_upkeep = Some(txid);
+        self.last_upkeep = Some(transaction);
         Ok(Some((txid, fee)))
     }
 }

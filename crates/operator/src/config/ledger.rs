@@ -34,7 +34,7 @@ pub(super) async fn check(checks: &mut Checks, url: &str, charter: &Charter, met
     let mut faults = vec![allows(&node, &info, methods).await];
     let mut doubts = vec![relays_cheaply(&node, charter).await];
     match node.estimate_smart_fee(2).await {
-        Ok(Some(_)) | Err(Error::Unauthorized) => {}
+        Ok(Some(_)) | Err(Error::Unauthorized | Error::Forbidden(_)) => {}
         Ok(None) => doubts.push(Err(anyhow!("the ledger node has no fee estimate yet"))),
         Err(error) => faults.push(Err(error).context("the ledger node cannot estimate fees")),
     }
@@ -94,7 +94,7 @@ async fn allows(node: &Client, info: &BlockchainInfo, methods: &[&str]) -> Resul
             _ => node.call::<Value>(method, json!([])).await.map(drop),
         };
         match answer {
-            Err(Error::Unauthorized) => barred.push(method),
+            Err(Error::Unauthorized | Error::Forbidden(_)) => barred.push(method),
             Err(error) if error.code() == Some(code::METHOD_NOT_FOUND) => barred.push(method),
             Ok(()) | Err(Error::Rpc(_)) => {}
             Err(error) => return Err(error).context(format!("cannot try {method}")),

@@ -4,7 +4,9 @@ mod claim;
 mod config;
 mod drain;
 mod gauges;
+mod readiness;
 mod rpc;
+mod saver;
 mod setup;
 mod worker;
 
@@ -46,7 +48,7 @@ pub async fn run(file: &Path) -> Result<()> {
         let (announce, states) = watch::channel(follower.state());
         let wallet = setup.wallet(key.script());
         let sponsor = Sponsor::new(key, wallet, setup.config.coins.get().into());
-        let worker = worker::Worker::new(sponsor, node, &setup, probes, follower.progress());
+        let worker = worker::Worker::new(sponsor, node, &setup, probes, follower.progress())?;
         // It may be stopped at any moment, so nobody waits for it.
         thread::Builder::new().name("sponsor".into()).spawn(move || worker.run(&states))?;
         loop {

@@ -1,8 +1,10 @@
-//! The thread that steps the sponsor, saves its wallet, and tells the operator how it fares.
+//! The thread that steps the sponsor, and tells the operator how it fares.
 
 use std::{
-    path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{Sender, SyncSender},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -15,13 +17,15 @@ use service::Probes;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use super::{Rpc, Setup, gauges, setup};
-use crate::{Problem, Report, Sponsor, cap};
+use super::{Rpc, Setup, gauges, readiness, saver};
+use crate::{Problem, Report, Sponsor, Wallet, cap};
 
 const STEPS_PER_BLOCK: u64 = 8;
 const MIN_PAUSE: Duration = Duration::from_millis(20);
 /// This bounds how long a child that a stranger has pushed out stays out.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// A sponsor whose round takes longer is not ready.
+const LONGEST_ROUND: Duration = Duration::from_secs(30);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// By default a wallet is low once it cannot pay the cap for this many of the largest transactions. That is about what
@@ -31,13 +35,14 @@ const LOW_BALANCE_CAPS: u64 = 20;
 pub(super) struct Worker {
     sponsor: Sponsor,
     node: Rpc,
-    probes: Probes,
+    readiness: Sender<Option<String>>,
     progress: Progress,
-    wallet_file: PathBuf,
+    saver: SyncSender<Wallet>,
     low_balance: Option<Amount>,
-    /// The blocks that the saved wallet and the gauges reflect.
-    saved: Option<(u32, BlockHash)>,
+    /// The block that the gauges reflect.
     measured: Option<(u32, BlockHash)>,
+    /// The block of the wallet that the saver last took.
+    offered: Option<(u32, BlockHash)>,
     saves: Pace,
     failures: Pace,
     unhelped: Pace,
@@ -58,21 +63,27 @@ impl Pace {
 }
 
 impl Worker {
-    pub fn new(sponsor: Sponsor, node: Rpc, setup: &Setup, probes: Probes, progress: Progress) -> Self {
-        Self {
-            saved: sponsor.wallet().last_block(),
+    pub fn new(
+        sponsor: Sponsor,
+        node: Rpc,
+        setup: &Setup,
+        probes: Probes,
+        progress: Progress,
+    ) -> Result<Self> {
+        Ok(Self {
+            offered: sponsor.wallet().last_block(),
             sponsor,
             node,
-            probes,
+            readiness: readiness::start(probes, LONGEST_ROUND)?,
             progress,
-            wallet_file: setup.wallet_file(),
+            saver: saver::start(setup.wallet_file())?,
             low_balance: setup.config.low_balance,
             measured: None,
             saves: Pace::default(),
             failures: Pace::default(),
             unhelped: Pace::default(),
             low: Pace::default(),
-        }
+        })
     }
 
     /// Works until the follower stops.
@@ -84,12 +95,7 @@ impl Worker {
                 }
                 Some(format!("{error:#}"))
             });
-            if self.probes.is_ready() != why_not.is_none() {
-                info!(ready = why_not.is_none(), "readiness changed");
-            }
-            gauges::ready(why_not.is_none());
-            self.probes.set_ready(why_not.is_none());
-            self.probes.explain(why_not.unwrap_or_default() + "\n");
+            _ = self.readiness.send(why_not);
             self.save();
             let pause = Duration::from_millis(states.borrow().params().block_interval_ms / STEPS_PER_BLOCK);
             thread::sleep(pause.clamp(MIN_PAUSE, MAX_PAUSE));
@@ -155,14 +161,13 @@ impl Worker {
         gauges::report(report);
     }
 
-    /// A failure costs only time at the next start, so the sponsor carries on.
     fn save(&mut self) {
         let wallet = self.sponsor.wallet();
-        if wallet.last_block() != self.saved && self.saves.is_due(SAVE_INTERVAL) {
-            match setup::save(wallet, &self.wallet_file) {
-                Ok(()) => self.saved = wallet.last_block(),
-                Err(error) => warn!("{error}"),
-            }
+        if wallet.last_block() != self.offered
+            && self.saves.is_due(SAVE_INTERVAL)
+            && self.saver.try_send(wallet.clone()).is_ok()
+        {
+            self.offered = wallet.last_block();
         }
     }
 }

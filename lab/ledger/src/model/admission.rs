@@ -132,6 +132,8 @@ impl Ledger {
         let ranks: BTreeSet<_> = clusters.map(|cluster| cluster.rank()).collect();
         require(ranks.len() <= MAX_REPLACED_CLUSTERS, "too many potential replacements")?;
 
+        let rate = |entry: &Entry| Rate::of(entry.fee, entry.tx.vbytes);
+        let best_rival = conflicts.iter().filter_map(|&txid| Some(rate(self.mempool.get(txid)?))).max();
         let replaced = self.mempool.with_descendants(conflicts);
         let lost = replaced.iter().filter_map(|&txid| self.mempool.get(txid)).map(|entry| entry.fee);
         let needed = lost.fold(Rate::MIN_RELAY.fee(entry.tx.vbytes), u64::saturating_add);
@@ -143,6 +145,8 @@ impl Ledger {
 
         let update = self.mempool.prepare(vec![entry.clone()], replaced)?;
         require(cluster::improves(&update.old_clusters, &update.new_clusters), "replacement-failed")?;
+        // Core 31 has dropped this rule, but nodes and miners of versions 28 to 30 keep it.
+        require(Some(rate(entry)) > best_rival, "insufficient fee")?;
         Ok(update)
     }
 

@@ -202,3 +202,20 @@ fn dust_that_is_sent_to_the_wallet_hides_no_coin_and_costs_nothing() {
     assert_eq!((statement.items.len(), statement.upkeep_fees.to_sat()), (20, 0));
     assert!(statement.items.iter().all(|item| item.fee == statement.items[0].fee));
 }
+
+/// Bug 491. The spend is smaller than a sponsor's child, so a higher fee can still be a lower rate.
+#[test]
+fn a_recipients_small_child_is_outbid_in_its_own_rate_too() {
+    let mut town = Town::new();
+    let payouts = [town.withdraw(20 * BTC)];
+    town.relay();
+    town.market(100);
+    town.mine();
+    let (payout, paid) = (&payouts[0], payouts[0].paid().to_sat());
+    let fee = 99 * (payout.vbytes + 111) - payout.fee.to_sat();
+    let (coin, outputs) = ((OutPoint::new(payout.txid, 0), paid), vec![town.stranger.output(paid - fee)]);
+    let spend = Tx::new(town.stranger.spend_in(bitcoin::transaction::Version(3), &[coin], outputs));
+    town.send(&spend);
+    assert!(town.blocks_to_mine(&payouts, town.world.state.params().fee_patience_blocks - 1).is_some());
+    assert!(town.children[0].2.to_sat() * spend.vbytes > fee * CHILD_VBYTES);
+}

@@ -205,3 +205,23 @@ fn a_sponsor_whose_node_lacks_settled_blocks_says_so() {
         assert_eq!(town.step(0).is_node_behind, is_behind);
     }
 }
+
+/// Bug 490. Miners have lost the child, and the sponsor's node has not.
+#[test]
+fn a_child_that_a_block_passes_over_is_submitted_again_once_even_after_a_wipe() {
+    let mut town = Town::new();
+    town.overtaken(1, 100);
+    let (parent, child, _) = town.step(0).children[0];
+    for is_wiped in [false, true] {
+        let empty = town.ledger.draft(town.now_us).seal(town.stranger.script().clone());
+        town.ledger.apply(&ledger::model::Change::Extend(empty), town.now_us);
+        town.relay();
+        town.ledger.take_submissions();
+        if is_wiped {
+            town.sponsors[0].wipe();
+        }
+        (0..3).for_each(|_| town.step_all());
+        let sent: Vec<_> = town.ledger.take_submissions().iter().map(|it| it.tx.txid).collect();
+        assert_eq!(sent, [parent, child]);
+    }
+}

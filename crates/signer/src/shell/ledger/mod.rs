@@ -31,7 +31,7 @@ pub(super) async fn check(client: &Client, network: Network) -> Result<(), super
         Ok(info) if info.chain != network.to_core_arg() => {
             Err(super::Error::WrongNetwork { ours: network.to_core_arg(), theirs: info.chain })
         }
-        Err(Error::Unauthorized) => Err(Error::Unauthorized.into()),
+        Err(error @ (Error::Unauthorized | Error::Forbidden(_))) => Err(error.into()),
         Err(error) => {
             tracing::warn!(%error, "the ledger node is not there yet");
             Ok(())
