@@ -254,6 +254,8 @@ The costs here are summaries, and most have not been measured.
 | 493 | [A sponsor hung behind one slow call or sync, and said that it was ready](493-a-stuck-sponsor-said-ready.md) | fixed | A long answer at under 1,000 bytes a second fails. |
 | 494 | [A stale cookie ended a starting signer](494-a-stale-cookie-ended-a-signer.md) | fixed | Nothing. |
 | 495 | [A forbidden call was blamed on the password, and the guide listed too few](495-a-forbidden-call-blamed-the-password.md) | fixed | Nothing. |
+| 449 | [After `address_step` was raised, a payment within it went unseen](449-a-raised-step-was-not-watched.md) | fixed | None known. |
+| 510 | [A repeated command ignored a lower `--max-fee`](510-a-rerun-ignored-a-lower-bound.md) | fixed | None known. |
 
 ## What the fixes cost together
 

@@ -65,6 +65,12 @@ impl Order {
             let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
                 && request.address == to.to_string();
             ensure!(same, "{} holds another request; use a new file for each", file.display());
+            ensure!(
+                max_fee.is_none_or(|asked| request.max_fee.is_none_or(|signed| signed <= asked)),
+                "{} is signed with a higher `--max-fee`, so it was not sent again. It may still be paid until it expires, \
+                 so sign no other before then. `custody account follow` sends it as it is",
+                file.display()
+            );
             Ok(request)
         };
         if file.try_exists()? {
@@ -482,6 +488,23 @@ mod tests {
             assert!(federation == truth.0 && quote.fee <= truth.1.fee && quote.max_fee >= truth.1.max_fee);
         }
         assert!(reconcile(vec![Ok(offer(2, 100)), Ok(truth)], None).is_err());
+    }
+
+    #[tokio::test]
+    async fn a_saved_request_is_not_sent_under_a_lower_bound_than_its_own() {
+        let (folder, key) = (tempfile::tempdir().unwrap(), <AccountKey as keys::KeyFile>::generate());
+        let (file, amount) = (folder.path().join("request"), Amount::from_sat(50_000));
+        let to = || AccountName(key.0.public().into());
+        let saved =
+            SignedRequest::new(&Digest([1; 32]), &key.0, &to(), amount, Some(Amount::from_sat(9_000)));
+        files::write(&file, "A request.", &saved).unwrap();
+        for (bound, is_sent) in [(None, true), (Some(9_000), true), (Some(8_999), false)] {
+            let max_fee = bound.map(Amount::from_sat);
+            let order =
+                Order { to: Box::new(to()), amount, max_fee, federation: None, patience: Duration::ZERO };
+            let request = order.request(&Client::new([""]), &key, &file, |_| {}).await;
+            assert_eq!(request.ok().map(|it| it.id), is_sent.then_some(saved.id), "{bound:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -215,3 +215,13 @@ fn known_bug_388_a_payment_that_waits_in_the_mempool_goes_to_no_stranger() {
     world.settle();
     assert_eq!(world.balance(thief), 0, "a stranger has it");
 }
+
+#[test]
+fn a_raised_step_is_watched_at_once() {
+    let mut world = world();
+    let params = [("address_step".into(), 100)].into();
+    world.vote(Action::Amend(federation::Amendment { params, ..world.state.amendment() }.into()));
+    world.pay(&script(&world, 0, 100), &[BTC], None);
+    world.settle();
+    assert_eq!(held(&world), [(BTC, HoldReason::NoMemo)]);
+}

@@ -25,8 +25,10 @@ impl Openings {
             (Self::default(), history.genesis.charter.params.address_step as u32, 0..);
         // No payment is held for a tip that no member has seen.
         let mut highest_tip = history.genesis.charter.params.start_height;
-        let mut opened_at = highest_tip;
+        let (mut opened_at, mut step) = (highest_tip, watched);
         for block in &history.log {
+            let before = std::mem::replace(&mut step, terms.at(block.position).address_step as u32);
+            watched += step.saturating_sub(before);
             for entry in &block.entries {
                 if let Body::Statement(Statement::ShareProof { observation, .. }) = entry.body() {
                     highest_tip = highest_tip.max(observation.tip);
@@ -42,7 +44,6 @@ impl Openings {
                     Event::OpeningTip { tip, .. } => opened_at = highest_tip.min(*tip),
                     Event::AddressOpened { owner, .. } => {
                         openings.owners.push((place, opened_at, *owner));
-                        let step = terms.at(block.position).address_step as u32;
                         if openings.owners.len() as u32 + step > watched {
                             watched += step;
                         }
