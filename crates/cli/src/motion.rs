@@ -75,7 +75,7 @@ pub(crate) struct Evidence {
 impl Evidence {
     pub(crate) async fn check(&self, log: &Log, proposal: &Proposal) -> Result<Checks> {
         let Self { ledger, gateways } = self;
-        proposal.check_basis(log.state())?;
+        log.mark_failure(proposal.check_basis(log.state())).await?;
         let mut checks = motion::preflight(log, &proposal.motion).await;
         let is_pending = Standing::of(log.state(), &proposal.motion) != Standing::Carried;
         if is_pending && let Action::Abandon { txid } = proposal.motion.action {

@@ -276,17 +276,18 @@ async fn nobody_is_told_to_make_a_motion_anew_on_the_word_of_unconfirmed_blocks(
     let mut founders = Founders::found().await;
     founders.alice().run("custody motion new amend --set withdrawal_fee=777 --out new.motion").await;
     founders.approve_after("custody motion show new.motion", 0).await;
-    founders.alice().run("mv alice.approval first").await;
+    founders.alice().run("mv alice.approval first; cp new.motion earlier").await;
     founders.clear_vote();
     crate::replacement::bring_in_erin(&mut founders).await;
     for operator in 1..=3 {
         founders.operators[operator].hot.kill("signer").await;
     }
     founders.vote_unchecked([0, 1, 2]).await;
-    let refusal = founders.alice().attempt("custody motion submit first").await;
-    let said = String::from_utf8(refusal.stderr).unwrap();
-    assert!(
-        said.contains("stale") && said.contains("UNCONFIRMED") && !said.contains("Make a new one"),
-        "{said}"
-    );
+    for command in ["custody motion submit first", "custody motion check earlier"] {
+        let said = String::from_utf8(founders.alice().attempt(command).await.stderr).unwrap();
+        assert!(
+            said.contains("stale") && said.contains("UNCONFIRMED") && !said.contains("Make a new one"),
+            "{said}"
+        );
+    }
 }
