@@ -56,6 +56,11 @@ async fn whether_an_account_is_unknown_does_not_depend_on_the_gateways_clock() -
     for gateway in [1, 0] {
         bank.level(gateway).await?;
         let before = bank.recorder.catch_up().await?.position();
+        // No gateway may answer from that block until the members have confirmed it.
+        let is_shown = async || {
+            anyhow::Ok(bank.gateways[1 - gateway].status().await.ok().filter(|it| it.position >= before))
+        };
+        harness::poll_every(std::time::Duration::from_millis(1), "the other gateway", is_shown).await?;
         let request = bank.request(NEWCOMER, 10_000);
         let problem = bank.ask(gateway, &request).await.expect_err("it has no account");
         assert_eq!((problem.status, &*problem.code), (400, "unknown_account"), "gateway {gateway}");
