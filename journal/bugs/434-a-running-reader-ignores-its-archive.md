@@ -12,4 +12,6 @@
 
 **Test.** `known_bug_434_a_waiting_reader_takes_a_volume_that_has_reached_its_archive`.
 
+**Not landed.** [A draft](434-readers-and-the-audit.patch) reads the archive on a thread of its own, and also addresses W8, O1 and part of W10. It has never been compiled.
+
 **Cost.** Nothing yet.

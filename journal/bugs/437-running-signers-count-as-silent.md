@@ -15,4 +15,6 @@ The tester of the fixes for rot found a worse one, in one run, as XD1. All nodes
 
 **Tests.** None yet.
 
+**Not landed.** [A patch](437-unsure-answers.patch) lets rotted and stopped signers answer as unsure. It passed the model, and three tests that fail without it. It has not met the tests on real processes, and one rewritten test needs a second reader.
+
 **Cost.** Nothing yet.

@@ -12,4 +12,6 @@
 
 **Test.** `nobody_is_told_to_make_a_motion_anew_on_the_word_of_unconfirmed_blocks`. It has not been run without the fix. The tester's first case now gets the new words, and its second pays once.
 
+**Missed at first.** `vote` and `motion check` still gave the old advice, and a tester had 0.6 BTC credited twice by it (TO13). They now mark it too, and the test asks `motion check` as well.
+
 **Cost.** A refusal waits a moment for the members.

@@ -14,4 +14,6 @@
 - Since batches of memos are held, `deposit_burst` pays one account in each transaction. Its 10,000 deposits reach about ten accounts, where they reached 10,000. Numbered addresses would restore that.
 - The Python checkers believe `opening_tip` with no bound, the state machine's tests believe a forfeit's `refund`, and no checker in the lab knows `move_abandoned`.
 
+**A third test,** `whether_an_account_is_unknown_does_not_depend_on_the_gateways_clock`, failed once beside other work. By reading, it demanded a block that the replicas had made final, but that the members need not have confirmed. It now waits until the other gateway shows that block.
+
 **Cost.** Nothing yet.

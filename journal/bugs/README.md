@@ -256,6 +256,8 @@ The costs here are summaries, and most have not been measured.
 | 495 | [A forbidden call was blamed on the password, and the guide listed too few](495-a-forbidden-call-blamed-the-password.md) | fixed | Nothing. |
 | 449 | [After `address_step` was raised, a payment within it went unseen](449-a-raised-step-was-not-watched.md) | fixed | None known. |
 | 510 | [A repeated command ignored a lower `--max-fee`](510-a-rerun-ignored-a-lower-bound.md) | fixed | None known. |
+| 511 | [Unconfirmed segments can be archived and pruned, and a restore can refuse the right cut](511-unconfirmed-segments-are-archived.md) | open | Nothing yet. |
+| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 
