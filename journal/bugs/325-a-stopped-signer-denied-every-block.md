@@ -12,4 +12,4 @@
 
 **Test.** `a_member_that_has_stopped_for_a_cut_denies_no_block_after_a_restart`.
 
-**Cost.** Replicas that need every node must waive it.
+**Cost.** Replicas that need every node had to waive it, until [bug 450](450-unsure-signers-stopped-the-log.md) let it answer as unsure.

@@ -12,4 +12,4 @@
 
 **Test.** The other four tests in `follower/tests/follower/rot.rs`. The tester's script holds, unchanged.
 
-**Cost.** If a signer's last records rot while the log stands still, it counts as down, and replicas may need a waiver.
+**Cost.** If a signer's last records rot while the log stands still, it confirms nothing until the log grows. Replicas could need a waiver too, until [bug 450](450-unsure-signers-stopped-the-log.md).

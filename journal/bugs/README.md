@@ -180,7 +180,7 @@ The costs here are summaries, and most have not been measured.
 | 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open; a fix was undone | Nothing. |
 | 288 | [Replicas that had all lost their disks founded a rival log](288-emptied-replicas-found-a-rival-log.md) | fixed | A founding waits for every signer, or a waiver. |
 | 324 | [Stops from restored folders cut confirmed blocks away](324-a-stop-from-a-restored-folder.md) | fixed, as far as a program can tell | Scripts must give `--not-restored`. |
-| 325 | [A signer that had stopped for a cut denied every block](325-a-stopped-signer-denied-every-block.md) | fixed | It may have to be waived. |
+| 325 | [A signer that had stopped for a cut denied every block](325-a-stopped-signer-denied-every-block.md) | fixed | Nothing, since 450. |
 | 326 | [A signer replayed records that a cut had dropped](326-a-signer-replayed-dropped-records.md) | fixed | None. |
 | 327 | [`chown -R` changed how a federation restarted](327-chown-changed-how-a-signer-started.md) | fixed | As for bug 136. |
 | 328 | [Voting replicas spoke for a silent holder](328-voting-replicas-spoke-for-a-silent-holder.md) | fixed | As for bug 136. |
@@ -191,7 +191,7 @@ The costs here are summaries, and most have not been measured.
 | 318 | [The check let a gateway deny an address that had just been opened](318-an-address-denied-unnoticed.md) | fixed | None. |
 | 323 | [The simulator counts a wait that P4 excludes](323-a-wait-behind-an-undone-split.md) | open | |
 | 340 | [One bad bit makes a signer delete a file of sound records](340-one-bit-deletes-a-signers-records.md) | fixed | A signer reads all its records, and not only two segments, every six hours and at each new segment. |
-| 341 | [One bad bit rolls a signer's anchor back](341-one-bit-rolls-a-signer-back.md) | fixed | If a signer's last records rot while the log stands still, it counts as down, and replicas may need a waiver. |
+| 341 | [One bad bit rolls a signer's anchor back](341-one-bit-rolls-a-signer-back.md) | fixed | If a signer's last records rot while the log stands still, it confirms nothing until the log grows. |
 | 342 | [A power cut takes all of a node's snapshots](342-a-power-cut-takes-every-snapshot.md) | fixed | A sync for each new page and a few for each snapshot. A node reads a snapshot for each segment that it drops. |
 | 343 | [A signer fills its disk while it catches up](343-a-signer-fills-its-disk-catching-up.md) | fixed | Catching up waits for a census of the replicas for each segment. |
 | 344 | [Under the units, other nodes cannot read the archive](344-the-umask-hides-the-archive.md) | fixed | Exports and audits' progress can be read by all whom their folder lets in. |
@@ -258,6 +258,7 @@ The costs here are summaries, and most have not been measured.
 | 510 | [A repeated command ignored a lower `--max-fee`](510-a-rerun-ignored-a-lower-bound.md) | fixed | None known. |
 | 511 | [Unconfirmed segments can be archived and pruned, and a restore can refuse the right cut](511-unconfirmed-segments-are-archived.md) | open | Nothing yet. |
 | 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
+| 450 | [Signers that were unsure stopped the log](450-unsure-signers-stopped-the-log.md) | fixed | A new state in polls. If t signers are unsure, it takes a waiver. |
 
 ## What the fixes cost together
 

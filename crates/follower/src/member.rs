@@ -1,6 +1,6 @@
 //! How a member signs in [polls](bulletin::poll), and when it attends them.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use bulletin::poll::Member;
@@ -39,6 +39,15 @@ pub fn who_signed(federation: &Digest, message: &[u8], candidates: &[(Key, [u8; 
     verdicts.filter_map(|(claim, is_valid)| is_valid.then_some(Key(claim.key))).collect()
 }
 
+/// A signer whose last records have rotted is unsure until it sees the log grow. It has then read past all that it forgot.
+pub(crate) async fn outlast_the_rot(progress: Progress, member: Arc<Member>) -> Infallible {
+    while !progress.is_live() {
+        sleep(LOOK_EVERY).await;
+    }
+    member.end_the_doubt();
+    pending().await
+}
+
 /// Keeps links to the newest volume's replicas, for as long as this identity serves.
 pub(crate) async fn attend(
     federation: Federation,
@@ -51,11 +60,6 @@ pub(crate) async fn attend(
             sleep(LOOK_EVERY).await;
         }
     };
-    // A starting replica would take too low an anchor for the word that no later block was confirmed.
-    let has_rotted = || progress.0.known.lock().has_rotted;
-    while has_rotted() && !progress.is_live() {
-        sleep(LOOK_EVERY).await;
-    }
     loop {
         until_serving_is(true).await;
         let volume = federation.volume();

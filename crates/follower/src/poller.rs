@@ -139,7 +139,7 @@ impl Poller {
     }
 
     fn is_starting(&self) -> bool {
-        self.member.as_ref().is_some_and(|member| member.state() == MemberState::Starting)
+        self.member.as_ref().is_some_and(|member| member.state() != MemberState::CaughtUp)
     }
 
     /// The moment for which a proof of the present is wanted.
@@ -251,6 +251,7 @@ impl Poller {
         let (poll, counts) = match claim.state {
             MemberState::CaughtUp => (poll, true),
             MemberState::Starting => (poll.min(STARTING_POLL), self.is_starting()),
+            MemberState::Unsure => return,
         };
         // Checking signatures is the cost of all this, so those that can change nothing are passed over.
         let candidates: Vec<_> = {

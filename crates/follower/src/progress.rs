@@ -50,7 +50,7 @@ pub enum Doubt {
     #[error("this node refuses the file cut-{0}, and its own log messages say why")]
     RefusedCut(Term),
     #[error(
-        "the end of this signer's records has rotted, so it answers no poll until it sees the log grow; see \"Damaged records\" in the runbook"
+        "the end of this signer's records has rotted, so it confirms nothing until it sees the log grow; see \"Damaged records\" in the runbook"
     )]
     Rotted,
 }

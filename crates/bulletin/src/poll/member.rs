@@ -52,7 +52,17 @@ impl Member {
 
     /// Says at once that it is in this state.
     pub fn set_state(&self, state: MemberState) {
+        self.change_state(|_| state);
+    }
+
+    /// One that is [unsure](MemberState::Unsure) answers as any starting member from now on.
+    pub fn end_the_doubt(&self) {
+        self.change_state(|state| if state == MemberState::Unsure { MemberState::Starting } else { state });
+    }
+
+    fn change_state(&self, change: impl FnOnce(MemberState) -> MemberState) {
         let mut current = lock(&self.state);
+        let state = change(*current);
         let newest = *self.newest.borrow();
         *current = state;
         if let Some((claim, _)) = newest.filter(|(claim, _)| claim.state != state) {

@@ -58,6 +58,9 @@ pub enum MemberState {
     Starting = 0,
     /// It has caught up since it started.
     CaughtUp = 2,
+    /// It tells only which blocks it can hand over. It may have vouched for later ones, or may not vouch for these.
+    /// Only a starting replica has a use for that.
+    Unsure = 3,
 }
 
 impl Claim {

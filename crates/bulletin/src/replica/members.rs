@@ -24,6 +24,8 @@ pub(super) enum Word {
     Ahead,
     /// It has none.
     Denies,
+    /// It has none to hand over, and says no more than that.
+    Unsure,
 }
 
 /// The members' answers to this run's polls. All times count from the first poll.
@@ -68,6 +70,7 @@ impl Claims {
         match self.newest.get(key).filter(|(asked, _)| now < *asked + ANSWER_LIFETIME) {
             None => Word::Silent,
             Some((_, claim)) if claim.position > end => Word::Ahead,
+            Some((_, claim)) if claim.state == MemberState::Unsure => Word::Unsure,
             Some(_) => Word::Denies,
         }
     }

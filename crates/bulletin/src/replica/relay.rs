@@ -87,7 +87,7 @@ impl Open {
     /// Says whether it wanted this answer.
     fn take(&mut self, key: &Key, claim: Claim, signature: Signature) -> bool {
         let is_wanted = match self.wanted {
-            Wanted::From(position) => claim.position >= position && claim.state != MemberState::Starting,
+            Wanted::From(position) => claim.position >= position && claim.state == MemberState::CaughtUp,
             Wanted::Question(question) => claim.question == question,
         } && self.answered.insert(*key);
         if is_wanted {

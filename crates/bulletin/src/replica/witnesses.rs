@@ -5,6 +5,9 @@
 //!
 //! - In each committee, more of those members have caught up than a quorum can leave out. One of them has confirmed the last block.
 //! - Every member and every replica has just answered so, or is [waived](super::waiver). Then none of them has a block that it lacks.
+//!
+//! An [unsure](crate::poll::MemberState::Unsure) member counts toward the threshold only in the second way. If a whole threshold is
+//! unsure, those alone may have confirmed a block, so they must be waived too.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -111,22 +114,32 @@ impl Evidence<'_> {
         let word = |key: &_| self.claims.word(key, self.end, self.now);
         let is_sure = |key: &_| self.claims.is_sure_of(key, self.end);
         let counts = |key: &_| is_sure(key) || word(key) == Word::Denies;
-        let needs_all =
-            self.committees.iter().any(|it| count(it, is_sure) <= it.members.len() - it.threshold);
+        let is_unsure = |key: &_| !counts(key) && word(key) == Word::Unsure;
+        let answers = |key: &_| counts(key) || is_unsure(key);
+        let needs_all = self.committees.iter().any(|it| {
+            let needs_the_unsure = count(it, counts) < it.threshold && count(it, answers) >= it.threshold;
+            needs_the_unsure || count(it, is_sure) <= it.members.len() - it.threshold
+        });
 
         let mut has_quorums = self.silent_replicas.len() <= self.max_faulty;
         let replicas =
             self.silent_replicas.iter().filter(|name| !has_quorums || needs_all && !waiver.lists(name));
         let mut names = BTreeSet::from_iter(replicas.map(|name| name.to_string()));
         for committee in self.committees {
-            let has_quorum = count(committee, counts) >= committee.threshold;
+            let has_quorum = count(committee, answers) >= committee.threshold;
+            let has_unsure_quorum = count(committee, is_unsure) >= committee.threshold;
             has_quorums &= has_quorum;
-            for (name, key) in committee.members.iter().filter(|(_, key)| word(key) != Word::Denies) {
-                // To waive one that is silent gives up no block that it then turns out to have.
-                let ahead = format!("signer {name} (ahead)");
-                let name = if word(key) == Word::Ahead { ahead.clone() } else { format!("signer {name}") };
+            for (name, key) in &committee.members {
+                let (silent, ahead) = (format!("signer {name}"), format!("signer {name} (ahead)"));
+                let name = match word(key) {
+                    Word::Silent => silent,
+                    // To waive one that is silent gives up no block that it then turns out to have.
+                    Word::Ahead => ahead.clone(),
+                    Word::Unsure if has_unsure_quorum => format!("{silent} (unsure)"),
+                    Word::Unsure | Word::Denies => continue,
+                };
                 let is_waived = waiver.lists(&name) || waiver.lists(&ahead);
-                if !has_quorum && !counts(key) || needs_all && !is_waived {
+                if !has_quorum && !answers(key) || needs_all && !is_waived {
                     names.insert(name);
                 }
             }
@@ -145,11 +158,15 @@ mod tests {
     use crate::poll::{Claim, MemberState};
 
     /// Whom one of four replicas awaits, beside a 5-of-7. `members` has a letter for each: Caught up or Starting, with nothing beyond
-    /// the log; Ahead; one whose answer is Old; and `-` for none.
+    /// the log; Unsure; Ahead; one whose answer is Old; and `-` for none.
     fn awaited(members: &str, silent_replicas: &[&str], waived: &str) -> String {
         let (mut claims, now) = (Claims::default(), ANSWER_LIFETIME);
         for (member, letter) in (0..).zip(members.chars()).filter(|(_, letter)| *letter != '-') {
-            let state = if letter == 'C' { MemberState::CaughtUp } else { MemberState::Starting };
+            let state = match letter {
+                'C' => MemberState::CaughtUp,
+                'U' => MemberState::Unsure,
+                _ => MemberState::Starting,
+            };
             let claim = Claim { position: 10 + u64::from(letter == 'A'), state, ..Claim::default() };
             claims.keep([member; 32], if letter == 'O' { Duration::ZERO } else { now }, claim);
         }
@@ -181,6 +198,21 @@ mod tests {
         for members in ["SSSSSSA", "SSSSSS-"] {
             assert_eq!(awaited(members, &[], "signer s6 (ahead)"), "");
         }
+    }
+
+    #[test]
+    fn unsure_members_fill_a_quorum_only_beside_every_other_node() {
+        assert_eq!(awaited("SSSUUUU", &[], ""), "");
+        assert_eq!(awaited("CCCCUU-", &["b3"], ""), "b3, signer s6");
+        assert_eq!(awaited("CCCCUU-", &["b3"], "b3, signer s6"), "");
+        assert_eq!(awaited("CCCSSU-", &["b3"], ""), "");
+    }
+
+    #[test]
+    fn unsure_members_that_alone_may_have_confirmed_a_block_must_be_waived_as_such() {
+        let five = |mark| Vec::from_iter((0..5).map(|it| format!("signer s{it}{mark}"))).join(", ");
+        assert_eq!(awaited("UUUUUSS", &[], &five("")), five(" (unsure)"));
+        assert_eq!(awaited("UUUUUSS", &[], &five(" (unsure)")), "");
     }
 
     #[test]

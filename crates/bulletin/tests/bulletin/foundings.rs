@@ -4,7 +4,7 @@ use bulletin::{Block, Cluster, block_at};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    load::{until_all_vote, until_it_awaits, waive},
+    load::{until_all_vote, until_it_awaits},
     members::{EVERYONE, Members},
     restarts::{LONG, append, assert_goes_on_from, votes_cast, wipe},
     testnet::Testnet,
@@ -30,9 +30,40 @@ async fn after_the_loss() -> (Testnet, Members, Vec<Block>) {
 async fn a_member_that_has_stopped_for_a_cut_denies_no_block_after_a_restart() {
     let (mut net, mut members, log) = after_the_loss().await;
     members.freeze(3, &net.cluster);
+    for (run, member) in [(4, 0), (5, 1), (6, 2), (3, 3)] {
+        members.start(run, member, &net.cluster).await;
+    }
+    net.start_all();
+    assert_goes_on_from(&log, &net.cluster, &members).await;
+}
+
+/// Its last record may lie beyond its stop, so a cut may drop that block.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_stopped_for_a_cut_completes_no_quorum_of_members() {
+    let (mut net, mut members, _) = after_the_loss().await;
+    [2, 3].into_iter().for_each(|run| members.freeze(run, &net.cluster));
     members.start_all(&net.cluster).await;
     net.start_all();
-    waive(&net, &[0, 1, 2, 3], "signer s3").await;
+    until_all_vote(&net, &[0, 1, 2, 3], 2).await;
+    append(&net.cluster).await;
+    let gateway = members.gateway(&net.cluster).await;
+    sleep(2 * LONG).await;
+    assert_eq!(gateway.last(), 0);
+    assert!(!members.progress().any(|it| it.is_caught_up()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_whose_last_records_have_rotted_count_once_every_node_has_answered() {
+    let (mut net, mut members, log) = after_the_loss().await;
+    [0, 1].into_iter().for_each(|run| members.rot(run));
+    for (run, member) in [(0, 0), (1, 1), (4, 2)] {
+        members.start(run, member, &net.cluster).await;
+    }
+    net.start_all();
+    until_it_awaits(&net, 0, "signer s3").await;
+    sleep(2 * LONG).await;
+    assert!((0..4).all(|index| votes_cast(&net, index) == 1), "a replica did not wait");
+    members.start(3, 3, &net.cluster).await;
     assert_goes_on_from(&log, &net.cluster, &members).await;
 }
 

@@ -167,6 +167,16 @@ impl Members {
         follower::cut::freeze(&self.federation(seen), &self.folder.path().join(run.to_string())).unwrap();
     }
 
+    /// Flips a bit in the last batch of a run that has been stopped.
+    pub fn rot(&self, run: usize) {
+        let records = self.folder.path().join(format!("{run}/records"));
+        fs::File::open(&records).unwrap().lock().unwrap();
+        let mut bytes = fs::read(records.join("0/1")).unwrap();
+        let place = bytes.len() - 70;
+        bytes[place] ^= 1;
+        fs::write(records.join("0/1"), bytes).unwrap();
+    }
+
     /// Gives a later run a backup of one that has been stopped.
     pub fn copy(&self, from: usize, to: usize) {
         let [from, to] = [from, to].map(|run| self.folder.path().join(run.to_string()));

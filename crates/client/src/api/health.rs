@@ -257,7 +257,7 @@ pub struct Replica {
     /// How long this gateway has not seen it voting. It is 0 while it votes.
     pub idle_ms: u64,
     /// Whom it says it must hear from before it votes, since it cannot tell whether its disk is old: replicas by name, and `signer NAME`,
-    /// or `signer NAME (ahead)` if that one claims blocks that the replica lacks.
+    /// or `signer NAME (ahead)` if that one claims blocks that the replica lacks, or `signer NAME (unsure)` if it cannot deny any.
     pub waits_for: Vec<String>,
     /// The other voting replicas that it has no link to, while it votes. Neither can vote for the other's blocks.
     #[serde(default)]
