@@ -1,6 +1,6 @@
 # 433. The log's timeouts go by counts of views, and not by how long those take
 
-**Status:** open.
+**Status:** fixed.
 
 **Found** by an outside tester, as Y2. Another tester found the way down, as TC1.
 
@@ -8,8 +8,10 @@
 
 **Cause.** `SlowClock` doubles the timeouts after f + 3 failed views, stops at 32 times, and halves them after 32 final views. `MAX_PROPOSAL_AGE_MS` is a second fixed limit.
 
-**Fix to try.** None has been built. Lifting the limit alone would make the second half unbounded. Both ways should follow the time that views really took. It must be the least of several views, as in `Pulse`, or one partition or one liar could set it.
+**Fix.** `SlowClock` takes the median of the failed views. What that lasts beyond the timeout is the disks' doing, and a leader gets twice as long, up to 512 times the timeout. Doubling alone still ends at 32, since views that fail for another reason would otherwise make the first views afterwards very long. The timeouts shrink to four times the median gap between nine final views. A proposal may be as old as a leader's timeout.
 
-**Tests.** The two `known_bug_433_…` in `slow_clock.rs`.
+We first meant to take the least of several views, as `Pulse` does. But an engine on a slow disk sees certificates in bursts, so some views seem to take no time.
 
-**Cost.** Nothing yet.
+**Tests.** `timeouts_grow_until_very_slow_disks_can_meet_them` and `timeouts_shrink_once_views_are_quick_again`, which were expected failures, and `views_that_fail_by_their_timeouts_alone_…`.
+
+**Cost.** While disks are that slow, a faulty leader's turn takes as long, and it can stamp its block that far back.

@@ -6,7 +6,6 @@
 
 | Ids | What happens |
 |---|---|
-| H1, C1, C2 | Emptied replicas do not get back segments that signers or a spare hold. |
 | W8, F11, TO2 | Bad bits at several replicas stop all readers. A damaged or hanging archive stops a node that replicas could serve. |
 | W15, G10, F6 | A node waits for ever for a pruned segment or a silent address. |
 | O5, O6, O9 | The guide's steps fail after a change of passphrase, a renewal, or a cut beside an archive. |

@@ -233,7 +233,7 @@ The costs here are summaries, and most have not been measured.
 | 430 | [A replica with a slow disk kept a backlog, and the log stood once it was needed](430-a-slow-replica-keeps-a-backlog.md) | fixed | Not measured. A burst of messages now takes the overflow's lock. |
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |
-| 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | open | Nothing yet. |
+| 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | fixed | While disks are that slow, a faulty leader's turn takes as long, and it can stamp its block that far back. |
 | 434 | [A running node never looks in its archive again](434-a-running-reader-ignores-its-archive.md) | open | Nothing yet. |
 | 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
@@ -259,6 +259,8 @@ The costs here are summaries, and most have not been measured.
 | 511 | [Unconfirmed segments can be archived and pruned, and a restore can refuse the right cut](511-unconfirmed-segments-are-archived.md) | open | Nothing yet. |
 | 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
 | 450 | [Signers that were unsure stopped the log](450-unsure-signers-stopped-the-log.md) | fixed | A new state in polls. If t signers are unsure, it takes a waiver. |
+| 513 | [Signers gave back only two segments, and only while the log stood still](513-signers-gave-back-two-segments.md) | fixed | A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still. |
+| 514 | [A spare showed a certificate whose block nobody gave](514-a-spare-showed-and-never-gave.md) | fixed | A spare asks the replicas for their heads four times a second while the log stands still or rests. |
 
 ## What the fixes cost together
 

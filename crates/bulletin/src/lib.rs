@@ -36,7 +36,7 @@ pub use chain::{Fork, Verified};
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
 pub use reader::{AtFork, Progress, Reader, block_at};
 pub use replica::{Config, Leaders, Limits, Local, Preset, Replica, ReplicaError, Status, Timing, Volume};
-pub use resupply::Certified;
+pub use resupply::{Certified, Offered};
 pub use survey::Sighting;
 pub use voter::Voter;
 pub use writer::{LINGER, Refused, Writer};

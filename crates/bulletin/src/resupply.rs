@@ -13,7 +13,7 @@ use tokio::{
 use crate::{
     Cluster, Hash, Record,
     survey::PATIENCE,
-    wire::{self, Request, Response},
+    wire::{self, Connection, Request, Response},
 };
 
 /// A replica that has started votes no sooner than three view timeouts later, which is 900 ms at least.
@@ -61,18 +61,7 @@ impl Cluster {
                 sleep(SHOW_EVERY).await;
             }
         };
-        let offer = async |address| {
-            let (mut frames, mut write) = stuck(address).await?;
-            timeout(PATIENCE, write.write_all(&Request::Offer(newest.certificate.clone()).frame())).await??;
-            let mut records = match timeout(TURN_TIMEOUT, wire::receive(&mut frames)).await?? {
-                Response::Lacks { from } => records(from),
-                other => return Err(other.unexpected()),
-            };
-            while let Some(record) = records.recv().await {
-                timeout(WRITE_TIMEOUT, write.write_all(&record.frame())).await??;
-            }
-            Ok(())
-        };
+        let offer = async |address| hand_over(stuck(address).await?, newest, &records).await;
         let keep_offering = async |address| {
             loop {
                 if let Err(error) = offer(address).await {
@@ -84,4 +73,44 @@ impl Cluster {
         join_all(self.replicas.iter().map(|replica| keep_offering(&replica.client_address))).await;
         pending().await
     }
+
+    /// Offers the replica at this address the `records` up to the `newest`, for one turn. It fails only if nobody answers there.
+    pub async fn offer(
+        &self,
+        address: &str,
+        newest: &Certified,
+        records: impl Fn(u64) -> mpsc::Receiver<Record>,
+    ) -> io::Result<Offered> {
+        hand_over(wire::connect(address, self.namespace).await?, newest, records).await
+    }
+}
+
+/// What a replica has made of an offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Offered {
+    /// It has asked for records, and may want more in another turn.
+    Taken,
+    /// It has them, or takes none from here.
+    Declined,
+    /// It has pruned the volume, or has yet to learn of it.
+    Unknown,
+}
+
+async fn hand_over(
+    (mut frames, mut write): Connection,
+    newest: &Certified,
+    records: impl Fn(u64) -> mpsc::Receiver<Record>,
+) -> io::Result<Offered> {
+    timeout(PATIENCE, write.write_all(&Request::Offer(newest.certificate.clone()).frame())).await??;
+    let mut records = match timeout(TURN_TIMEOUT, wire::receive(&mut frames)).await?? {
+        Response::Lacks { from } => records(from),
+        Response::Error(reason) if reason.contains(wire::OTHER_NAMESPACE) => return Ok(Offered::Unknown),
+        Response::Error(_) => return Ok(Offered::Declined),
+        other => return Err(other.unexpected()),
+    };
+    // The replica hangs up when the turn is over.
+    while let Some(record) = records.recv().await
+        && let Ok(Ok(())) = timeout(WRITE_TIMEOUT, write.write_all(&record.frame())).await
+    {}
+    Ok(Offered::Taken)
 }

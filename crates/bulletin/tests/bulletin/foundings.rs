@@ -4,7 +4,7 @@ use bulletin::{Block, Cluster, block_at};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    load::{until_all_vote, until_it_awaits},
+    load::{eventually, until_all_vote, until_it_awaits},
     members::{EVERYONE, Members},
     restarts::{LONG, append, assert_goes_on_from, votes_cast, wipe},
     testnet::Testnet,
@@ -101,5 +101,29 @@ async fn replicas_that_have_all_lost_their_disks_wait_though_no_other_node_runs(
     }
     until_it_awaits(&net, 0, EVERYONE).await;
     members.start_all(&net.cluster).await;
+    assert_goes_on_from(&log, &net.cluster, &members).await;
+}
+
+/// The replicas vote only beyond the certificate that the spare shows them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spare_gives_back_the_blocks_that_it_alone_has() {
+    let mut net = Testnet::new(4);
+    net.add_process([9; 32]);
+    let mut members = Members::of(&mut net);
+    members.start_all(&net.cluster).await;
+    net.start_all();
+    until_all_vote(&net, &[0, 1, 2, 3], 1).await;
+    members.until_caught_up().await;
+    members.stop_all();
+    let (log, mut spare) = (append(&net.cluster).await, net.cluster.clone());
+    let address = net.setups[4].config.client_listen.unwrap().to_string();
+    spare.replicas.iter_mut().for_each(|replica| replica.client_address.clone_from(&address));
+    eventually("the spare to have the entry", block_at(spare, log.len() as u64)).await.unwrap();
+    for index in 0..4 {
+        net.kill(index);
+        wipe(&net, index);
+    }
+    members.start_all(&net.cluster).await;
+    (0..4).for_each(|index| net.start(index));
     assert_goes_on_from(&log, &net.cluster, &members).await;
 }

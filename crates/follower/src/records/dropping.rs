@@ -78,6 +78,7 @@ async fn drop_old(federation: &Federation, records: &Records, snapshots: &Store)
         if !has_a_snapshot(snapshots, next.base).await.map_err(failed)? {
             return Err(format!("this signer has no sound snapshot from after volume {number}"));
         }
+        records.newest.lock().remove(&number);
         let folder = records.volume_folder(number);
         blocking(move || Ok(disk::remove(folder)?)).await.map_err(failed)?;
     }

@@ -1,23 +1,20 @@
-//! What a signer does for its records in the background: it fills their gaps, and gives replicas what they have lost.
+//! What a signer does for its records in the background: it fills their gaps, and mends what has rotted.
 
-use std::{convert::Infallible, io::Write, ops::RangeInclusive, thread, time::Duration};
+use std::{convert::Infallible, io::Write, ops::RangeInclusive, time::Duration};
 
-use bulletin::{Hash, Record};
+use bulletin::Hash;
 use federation::{RULES, Volume};
-use futures::future::{join, join_all, pending};
+use futures::future::join;
 use service::disk;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::mpsc,
     time::{sleep, timeout},
 };
 
 use super::{Batch, Records, Segment};
-use crate::{Error, Federation, Progress, anchor::Anchor, files::blocking, reader::Sight};
+use crate::{Error, Federation, Progress, anchor::Anchor, files::blocking};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// A replay stores many certificates, and to show a newer one opens new connections.
-const SHOW_ONE_FOR: Duration = Duration::from_secs(1);
-const QUEUED_RECORDS: usize = 4;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A gap is filled from its end, so that each piece can be checked against the block after it.
 const PIECE_BLOCKS: u64 = 4_096;
 /// A piece is written this much at a time.
@@ -29,48 +26,6 @@ const RETRY_AFTER: Duration = Duration::from_secs(60);
 const CHECK_EVERY: Duration = Duration::from_secs(6 * 3_600);
 /// The pause after each segment, which leaves the disk to the live log.
 const CHECK_PAUSE: Duration = Duration::from_secs(2);
-
-/// Whenever the log is not seen to grow, shows the replicas of both volumes what this signer has, and hands over what they lack.
-pub(crate) async fn resupply(
-    federation: Federation,
-    records: Records,
-    sight: watch::Receiver<Sight>,
-) -> Infallible {
-    let until_live_is = async |wanted| {
-        while sight.borrow().is_live() != wanted {
-            sleep(LOOK_EVERY).await;
-        }
-    };
-    let (records, is_a_fork) = (&records, || sight.borrow().fork().is_some());
-    loop {
-        until_live_is(false).await;
-        let (newest, volumes) = (records.newest.lock().clone(), federation.volumes());
-        let show = |(&number, newest)| {
-            let cluster = federation.cluster_of(volumes.get(number as usize)?);
-            let from_height = move |from| stream(records.clone(), number, from);
-            Some(async move { cluster.resupply(newest, is_a_fork, from_height).await })
-        };
-        let has_news = async {
-            sleep(SHOW_ONE_FOR).await;
-            while *records.newest.lock() == newest && federation.volumes().len() == volumes.len() {
-                sleep(LOOK_EVERY).await;
-            }
-        };
-        tokio::select! {
-            _ = join(join_all(newest.iter().rev().take(2).filter_map(show)), pending::<()>()) => {}
-            () = has_news => {}
-            () = until_live_is(true) => {}
-        }
-    }
-}
-
-fn stream(records: Records, volume: u64, from: u64) -> mpsc::Receiver<Record> {
-    let (sender, receiver) = mpsc::channel(QUEUED_RECORDS);
-    thread::spawn(move || {
-        records.read(volume, from).try_for_each(|record| sender.blocking_send(record).ok())
-    });
-    receiver
-}
 
 /// Keeps all of the last two volumes, and mends what it has of older ones. Nothing waits for this, so a failure only warns.
 pub(crate) async fn keep_whole(federation: Federation, records: Records, progress: Progress) -> Infallible {
@@ -102,10 +57,9 @@ async fn tend(
 ) -> Result<(), Error> {
     // Till then the anchor may lie in an old volume, and the live log needs the link.
     while !progress.is_caught_up() || !records.newest.lock().contains_key(&newest.number) {
-        sleep(10 * LOOK_EVERY).await;
+        sleep(LOOK_EVERY).await;
     }
     let first_kept = newest.number.saturating_sub(1);
-    records.newest.lock().retain(|number, _| *number >= first_kept);
     let volumes = federation.volumes();
     // What came before these rules, or lies in the operator's archive, is kept there.
     let is_kept = |volume: &&Volume| volume.rules == RULES && federation.archived(volume).is_none();

@@ -9,6 +9,7 @@ mod batch;
 mod damage;
 mod dropping;
 mod duties;
+mod giving;
 
 use std::{
     collections::BTreeMap,
@@ -30,7 +31,8 @@ use self::{damage::Contents, dropping::Room};
 pub(crate) use self::{
     damage::end_the_doubt,
     dropping::drop_archived,
-    duties::{keep_whole, resupply},
+    duties::keep_whole,
+    giving::{give_back, resupply},
 };
 use crate::{Error, anchor::Anchor, files::if_there};
 

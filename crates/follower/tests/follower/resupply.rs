@@ -13,6 +13,7 @@ use tokio::{
 };
 
 use crate::{
+    records::{heights, signer},
     site::{Site, eventually, patiently, until},
     volumes::stop,
 };
@@ -110,4 +111,48 @@ async fn a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets
 
     site.start_replica();
     site.record("signer", last.max(site.anchor_now("signer").position) + 5).await;
+}
+
+/// The founder has signed in three volumes and runs on, and the replica is gone with its folder. Gives the ends of the first two.
+async fn lose_the_replica_in_the_third_volume(site: &Site, has_a_bookmark: bool) -> [Position; 2] {
+    let running = site.start_replica();
+    let key = site.make_key(&site.founder).await.active().unwrap().group_key;
+    let identity = Some(site.founder.identity.clone());
+    let mut follower = site.follow(Options { identity, ..signer(site) }).await;
+    tokio::spawn(async move { while follower.next().await.is_ok() {} });
+    let ends = [site.amend(|_| ()).await.position(), site.amend(|_| ()).await.position()];
+    if has_a_bookmark {
+        site.next_checkpoint_at_the_replica().await;
+        patiently(site.federation.add_bookmark(&site.replica_url(), key)).await.unwrap();
+    }
+    eventually(|| heights(site, 2).len() > 3).await;
+    site.stop_the_stand_ins();
+    stop(&running, &site.federation.genesis.charter.replicas[0]).await;
+    eventually(|| !service::DataDir::is_locked(site.path("b1"))).await;
+    fs::remove_dir_all(site.path("b1")).unwrap();
+    ends
+}
+
+async fn assert_all_comes_back(site: &Site, [first, second]: [Position; 2]) {
+    let before = heights(site, 2).len();
+    site.start_replica();
+    eventually(|| heights(site, 2).len() > before + 5).await;
+    for (volume, last) in site.federation.volumes().iter().zip([first.0, second.since(first)]) {
+        patiently(block_at(site.federation.cluster_of(volume), last)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_gives_an_emptied_replica_every_volume_from_the_first() {
+    let site = Site::new();
+    let ends = lose_the_replica_in_the_third_volume(&site, false).await;
+    assert_all_comes_back(&site, ends).await;
+}
+
+/// A bookmark lets the log go on before the finished volumes are back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_signer_gives_finished_volumes_back_while_the_log_grows() {
+    let site = Site::new();
+    let ends = lose_the_replica_in_the_third_volume(&site, true).await;
+    assert_all_comes_back(&site, ends).await;
 }
