@@ -21,6 +21,7 @@ mod may_leave;
 mod motion;
 pub mod node;
 pub mod options;
+mod overrides;
 mod pause;
 pub mod print;
 mod rehearse;

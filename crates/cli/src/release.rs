@@ -11,6 +11,8 @@ use std::{
 use federation::{RULES, Rules, rules::OtherRules};
 use operator::scratch::Scratch;
 
+use crate::overrides::{self, Overrides};
+
 /// The environment variable that lists the earlier releases to which this process has handed over.
 const WENT_BACK_TO: &str = "HANDED_BACK_TO";
 /// The one that holds `PID:RULES:STAMPS:FILE` of the program that was started. The id keeps other processes from believing it.
@@ -46,7 +48,17 @@ pub(crate) fn finish<T>(outcome: anyhow::Result<T>, scratch: Scratch) -> anyhow:
 /// If the error is that other rules come next, replaces this process with their release, and gives that the same arguments
 /// and then `more`. The process id and the environment stay, so a supervisor sees no restart.
 pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error {
-    let Some(OtherRules(rules)) = error.chain().find_map(|cause| cause.downcast_ref()) else { return error };
+    hand_over_with(error, more, &Overrides::new())
+}
+
+/// The rules that come next, if that is the error.
+pub(crate) fn other_rules(error: &anyhow::Error) -> Option<Rules> {
+    error.chain().find_map(|cause| cause.downcast_ref()).map(|OtherRules(rules)| *rules)
+}
+
+/// The same as [`hand_over`], with these changes to the environment.
+pub(crate) fn hand_over_with(error: anyhow::Error, more: &[&OsStr], overrides: &Overrides) -> anyhow::Error {
+    let Some(rules) = other_rules(&error) else { return error };
     let (release, mut arguments) = (rules.release(), env::args_os());
     if arguments.next().is_some_and(|ours| ours == *release) {
         return error.context(format!("`{release}` is the wrong release"));
@@ -63,11 +75,12 @@ pub(crate) fn hand_over(error: anyhow::Error, more: &[&OsStr]) -> anyhow::Error 
         went_back_to = format!("{went_back_to} {release}");
     }
     let started_as = started_as();
-    let program = file_for(*rules, &started_as).unwrap_or(release.as_ref());
+    let program = file_for(rules, &started_as).unwrap_or(release.as_ref());
     eprintln!("handing over to {}", program.display());
     let mut command = Command::new(program);
     command.arg0(&release).env(STARTED_AS, &started_as);
     command.env(WENT_BACK_TO, went_back_to).envs(replica::for_the_next_release());
+    overrides::apply(&mut command, overrides);
     let failure = command.args(arguments).args(more).exec();
     error.context(format!("cannot run `{}`: {failure}", program.display()))
 }
@@ -90,13 +103,20 @@ pub(crate) fn take_a_cut(error: anyhow::Error) -> anyhow::Error {
 }
 
 fn the_same_again() -> Command {
+    let mut command = this_command();
+    // A rebuild may have to pass through the earlier releases again.
+    command.env_remove(WENT_BACK_TO);
+    eprintln!("starting anew");
+    command
+}
+
+/// This program, with its arguments.
+pub(crate) fn this_command() -> Command {
     let mut arguments = env::args_os();
     let name = arguments.next().unwrap_or_default();
     let mut command =
         Command::new(env::current_exe().ok().filter(|it| it.exists()).unwrap_or(name.clone().into()));
-    // A rebuild may have to pass through the earlier releases again.
-    command.arg0(name).args(arguments).env_remove(WENT_BACK_TO);
-    eprintln!("starting anew");
+    command.arg0(name).args(arguments);
     command
 }
 

@@ -10,6 +10,7 @@ mod copies;
 mod inventory;
 mod keeper;
 mod prune;
+mod replay;
 mod succession;
 mod volumes;
 
@@ -41,6 +42,7 @@ pub use self::{
     admission::{admit, admit_all},
     clocks::{BadClock, Clock, check_clock},
     prune::{Pruned, prune},
+    replay::without_a_vote,
 };
 
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);

@@ -4,7 +4,10 @@
 //!
 //! No one build can follow this log, so the promises are checked on what the clients and the ledger saw.
 
+use std::time::Duration;
+
 use federation::{RULES, RequestId, Rules};
+use tokio::time::sleep;
 
 use crate::documents::{self, step};
 use crate::founders::Founders;
@@ -98,6 +101,32 @@ async fn a_cut_brings_new_rules_or_follows_them() {
     founders.assert_pays().await;
     founders.lose_two_replicas_and_cut(&format!("--rules {}", old().next())).await;
     founders.alice().await_json("status", "/rules", old().next().0).await;
+}
+
+/// The replicas know only the first volume then, whose release would take the signers' silence for a founding.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
+async fn replicas_that_are_emptied_after_an_upgrade_begin_no_rival_log() {
+    let mut founders = Founders::found().await;
+    let reader = Payer::new(&founders).await;
+    pass_through(&mut founders, &reader, &releases::all()).await;
+    founders.assert_pays().await;
+    for role in ["signer", "bulletin"] {
+        for operator in &mut founders.operators {
+            operator.hot.kill(role).await;
+        }
+    }
+    for operator in &mut founders.operators {
+        operator.hot.run("rm -r bookmarks bulletin-data").await;
+        operator.hot.start("bulletin");
+    }
+    for _ in 0..30 {
+        sleep(Duration::from_secs(1)).await;
+        assert!(!founders.operators[0].replica_is_ready().await, "the replicas have begun a rival log");
+    }
+    founders.operators.iter_mut().for_each(|operator| operator.hot.start("signer"));
+    founders.assert_pays().await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
 }
 
 /// Upgrades from the first of these releases to the last, one at a time.
