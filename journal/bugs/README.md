@@ -261,6 +261,7 @@ The costs here are summaries, and most have not been measured.
 | 450 | [Signers that were unsure stopped the log](450-unsure-signers-stopped-the-log.md) | fixed | A new state in polls. If t signers are unsure, it takes a waiver. |
 | 513 | [Signers gave back only two segments, and only while the log stood still](513-signers-gave-back-two-segments.md) | fixed | A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still. |
 | 514 | [A spare showed a certificate whose block nobody gave](514-a-spare-showed-and-never-gave.md) | fixed | A spare asks the replicas for their heads four times a second while the log stands still or rests. |
+| 515 | [After an upgrade, emptied replicas ran the earlier release, and began a rival log](515-an-earlier-release-began-a-rival-log.md) | fixed | A replica that is started as rules 4 before the vote, while the log stands still, has no vote until it is started as `custody-rules-3`. |
 
 ## What the fixes cost together
 

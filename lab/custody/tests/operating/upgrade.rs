@@ -109,22 +109,33 @@ async fn a_cut_brings_new_rules_or_follows_them() {
 async fn replicas_that_are_emptied_after_an_upgrade_begin_no_rival_log() {
     let mut founders = Founders::found().await;
     let reader = Payer::new(&founders).await;
-    pass_through(&mut founders, &reader, &releases::all()).await;
+    let releases = releases::all();
+    pass_through(&mut founders, &reader, &releases).await;
     founders.assert_pays().await;
+    founders.operators[0].hot.kill("gateway").await;
     for role in ["signer", "bulletin"] {
         for operator in &mut founders.operators {
             operator.hot.kill(role).await;
         }
     }
     for operator in &mut founders.operators {
-        operator.hot.run("rm -r bookmarks bulletin-data").await;
+        operator.hot.run("mv bookmarks lost; rm -r bulletin-data").await;
         operator.hot.start("bulletin");
     }
     for _ in 0..30 {
         sleep(Duration::from_secs(1)).await;
         assert!(!founders.operators[0].replica_is_ready().await, "the replicas have begun a rival log");
     }
-    founders.operators.iter_mut().for_each(|operator| operator.hot.start("signer"));
+    founders.operators[0].hot.start("gateway");
+    for operator in &mut founders.operators {
+        operator.hot.start("signer");
+        // Signers of rules 2 kept no records, so nobody can give the first volume back.
+        if releases[0].rules == Rules(2) {
+            operator.hot.kill("bulletin").await;
+            operator.hot.run("rm -rf bookmarks; mv lost bookmarks").await;
+            operator.hot.start("bulletin");
+        }
+    }
     founders.assert_pays().await;
     founders.alice().await_json("status", "/replicas/voting", 4).await;
 }
