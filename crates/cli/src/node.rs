@@ -45,7 +45,8 @@ pub(crate) fn bulletin(file: &Path) -> Result<()> {
     let run = async { Ok(replica::run(config.clone(), file, service::shutdown()).await?) };
     let Err(error) = block_on(run) else { return Ok(()) };
     let Some(rules) = release::other_rules(&error) else { return Err(error) };
-    let overrides = block_on(async { Ok(replica::without_a_vote(&config, file, rules).await) })?;
+    let overrides =
+        block_on(async { Ok(replica::without_a_vote(&config, file, rules, release::started_with()).await) })?;
     let failure = match overrides {
         Ok(overrides) => release::hand_over_with(error, &[], &overrides),
         Err(cause) => error.context(cause),

@@ -120,6 +120,11 @@ pub(crate) fn this_command() -> Command {
     command
 }
 
+/// The rules of the program that was started as this process.
+pub(crate) fn started_with() -> Rules {
+    started_as().to_string_lossy().split(':').nth(1).and_then(|it| it.parse().ok()).map_or(RULES, Rules)
+}
+
 fn started_as() -> OsString {
     let process = format!("{}:", process::id());
     env::var_os(STARTED_AS).filter(|it| it.as_bytes().starts_with(process.as_bytes())).unwrap_or_else(|| {

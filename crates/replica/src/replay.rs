@@ -18,12 +18,14 @@ const FIRST_CAREFUL_RULES: Rules = Rules(4);
 const NOWHERE: &str = "127.0.0.1:0";
 
 /// The variables that keep the release of these `rules` from voting, by overriding its configuration. None if it may vote.
+/// A process that was `started` as such a release is not guarded: the operator has yet to leave that one, and a cut may return to it.
 pub async fn without_a_vote(
     config: &Config,
     file: &Path,
     rules: Rules,
+    started: Rules,
 ) -> Result<BTreeMap<&'static str, String>, Error> {
-    if rules.0 >= FIRST_CAREFUL_RULES.0 {
+    if rules.0 >= FIRST_CAREFUL_RULES.0 || started.0 < FIRST_CAREFUL_RULES.0 {
         return Ok(BTreeMap::new());
     }
     let federation = config.federation(file)?;
