@@ -262,6 +262,9 @@ The costs here are summaries, and most have not been measured.
 | 513 | [Signers gave back only two segments, and only while the log stood still](513-signers-gave-back-two-segments.md) | fixed | A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still. |
 | 514 | [A spare showed a certificate whose block nobody gave](514-a-spare-showed-and-never-gave.md) | fixed | A spare asks the replicas for their heads four times a second while the log stands still or rests. |
 | 515 | [After an upgrade, emptied replicas ran the earlier release, and began a rival log](515-an-earlier-release-began-a-rival-log.md) | fixed | A replica that is started as rules 4 before the vote, while the log stands still, has no vote until it is started as `custody-rules-3`. |
+| 475 | [A restored gateway gives a part of the held deposits as the whole](475-a-part-of-the-held-list.md) | fixed, but for dust under a forfeited key | One more call. A deposit that is held between the two calls marks a whole list as incomplete. |
+| 476 | [A search denies a payment to the reserve](476-a-search-denies-a-payment.md) | fixed, but for events that rules 3 indexed | Two keys in the index for each payment. |
+| 477 | [Another federation's balance is shown despite `--genesis`](477-another-federations-balance.md) | fixed | One more call. With `--genesis`, a statement asks one gateway at a time. |
 
 ## What the fixes cost together
 

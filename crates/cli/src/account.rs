@@ -173,12 +173,12 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
     service::harden();
     let gateway = gateways.client();
     let trust = genesis.as_deref().map(Trust::load).transpose()?;
+    let ours = trust.as_ref().map(|it| it.genesis.id);
     let send =
         async |request: &SignedRequest| depositor::send(&gateway, trust.as_ref(), request, patience).await;
     let pay = async |to: Box<dyn Recipient>, amount, Signing { max_fee, request, key }| {
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
-        let order =
-            Order { to, amount, max_fee, federation: trust.as_ref().map(|it| it.genesis.id), patience };
+        let order = Order { to, amount, max_fee, federation: ours, patience };
         let tell = |price: &depositor::Price| eprintln!("{price}");
         let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
         let receipt = send(&request).await?;
@@ -215,6 +215,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             }
             Command::Open { owner, signing } => pay(Box::new(AccountName(owner)), 0, signing).await,
             Command::Balance { account } => {
+                books::check_federation(&gateway, ours).await?;
                 let answer = depositor::balance(&gateway, &account.0).await?;
                 if answer.available < answer.balance {
                     eprintln!(
@@ -225,14 +226,14 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 format.print_as(&answer, answer.balance.to_sat())
             }
             Command::Statement { account, from, to, csv } => {
-                let statement = books::statement(&gateway, &account.0, from, to).await?;
+                let statement = books::statement_in(&gateway, ours, &account.0, from, to).await?;
                 match csv {
                     true => to_stdout(&books::lines(&statement).to_csv()?),
                     false => format.print_as(&statement, books::show(&statement)),
                 }
             }
             Command::Quote(Payment { to, amount }) => {
-                let (amount, ours) = (Amount::from_sat(amount), trust.as_ref().map(|it| it.genesis.id));
+                let amount = Amount::from_sat(amount);
                 let price = depositor::quote(&gateway, &checked(to)?, amount, ours, patience).await?;
                 format.print(&price)
             }

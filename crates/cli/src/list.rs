@@ -1,8 +1,7 @@
 //! `custody list`: a gateway's lists, as tables.
 
 use anyhow::Result;
-use client::api::{AccountName, DepositQuery, DepositStatus};
-use federation::Position;
+use client::api::AccountName;
 use operator::lists::{self, Table};
 
 use crate::options::Gateways;
@@ -48,20 +47,10 @@ enum List {
 }
 
 pub fn run(Args { list, gateways, format }: Args) -> Result<()> {
-    let (gateway, allow_old) = (gateways.client(), Some(true));
+    let gateway = gateways.client();
     block_on(async {
         match list {
-            List::Held => {
-                let query =
-                    DepositQuery { status: Some(DepositStatus::Held), allow_old, ..Default::default() };
-                let page = gateway.deposits_to_the_end(query).await?;
-                // A bookmark holds every deposit that was held at it.
-                format.print(&Table {
-                    caught_up: page.caught_up,
-                    history_after: Position(0),
-                    items: page.items,
-                })
-            }
+            List::Held => format.print(&lists::held(&gateway).await?),
             List::Withdrawals { account, limit } => {
                 format.print(&lists::newest_withdrawals(&gateway, account, limit).await?)
             }

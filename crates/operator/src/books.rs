@@ -6,12 +6,49 @@ use anyhow::{Context, Result, ensure};
 use client::{
     Client,
     api::{AccountName, Date, Found, Line, SearchQuery, Statement, StatementQuery},
+    canvass::ask_each,
     depositor::describe,
     words::{date, sat, word},
 };
-use federation::{Key, Position};
+use federation::{Digest, Key, Position};
 
 use crate::lists::{Row, Table, all_pages, or_dash};
+
+/// Fails unless every gateway says that it serves this federation, if one is given. Figures have no proof that would show it.
+pub async fn check_federation(gateways: &Client, ours: Option<Digest>) -> Result<()> {
+    ask_each(gateways, async |gateway| check_one(gateway, ours).await).await.into_iter().collect()
+}
+
+async fn check_one(gateway: &Client, ours: Option<Digest>) -> Result<()> {
+    let Some(ours) = ours else { return Ok(()) };
+    ensure!(gateway.status().await?.federation_id == ours, "{} serves another federation", gateway.url(0));
+    Ok(())
+}
+
+/// A [`statement`] from the first gateway that has it and serves this federation, if one is given.
+pub async fn statement_in(
+    gateways: &Client,
+    ours: Option<Digest>,
+    account: &Key,
+    from: Option<Date>,
+    to: Option<Date>,
+) -> Result<Statement> {
+    if ours.is_none() {
+        return statement(gateways, account, from, to).await;
+    }
+    let mut failures = Vec::new();
+    for gateway in gateways.each() {
+        let read = async {
+            check_one(&gateway, ours).await?;
+            statement(&gateway, account, from.clone(), to.clone()).await
+        };
+        match read.await {
+            Ok(statement) => return Ok(statement),
+            Err(error) => failures.push(format!("{error:#}")),
+        }
+    }
+    anyhow::bail!("{}", failures.join("; "))
+}
 
 /// Every line between these dates. It fails unless some gateway has them all.
 pub async fn statement(

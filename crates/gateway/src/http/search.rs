@@ -61,7 +61,7 @@ fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, 
     view.index.mentions(term, after).filter_map(move |(number, subject)| {
         let found = match subject {
             Subject::Decided(decision) if decision.request.opens().is_none() => decided(view, decision),
-            Subject::Decided(_) | Subject::Transaction { .. } => {
+            Subject::Decided(_) | Subject::Transaction { .. } | Subject::ReserveFunded { .. } => {
                 let (_, json) = view.index.events(Place::of_number(number - 1)).next()?;
                 Found::Event(serde_json::from_str(&json).expect("the store holds only what we wrote"))
             }

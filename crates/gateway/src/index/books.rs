@@ -26,6 +26,9 @@ pub(crate) enum Subject {
     DepositCredited {
         deposit: Deposit,
     },
+    ReserveFunded {
+        deposit: Deposit,
+    },
     DepositHeld {
         deposit: Deposit,
         reason: HoldReason,
@@ -103,6 +106,9 @@ impl Subject {
     /// Its keys in [`Table::Mentions`].
     fn mentions(&self, number: u64, state: &State) -> Vec<Vec<u8>> {
         let key = |term: &[u8]| mention_key(term, &number.to_be_bytes());
+        let address = |deposit: &Deposit| {
+            Some(key(state.epoch(deposit.epoch)?.group_key.at(deposit.number)?.script().as_bytes()))
+        };
         match self {
             Self::Decided(Decision { request, outcome: Outcome::Accepted(..), .. })
                 if RequestKind::of(request) == RequestKind::Withdrawal =>
@@ -114,8 +120,11 @@ impl Subject {
             // Its key may never have become that of its epoch.
             Self::DepositHeld { reason: HoldReason::Early, .. } => Vec::new(),
             Self::DepositCredited { deposit } | Self::DepositHeld { deposit, .. } => {
-                let paid = state.epoch(deposit.epoch).and_then(|epoch| epoch.group_key.at(deposit.number));
-                Vec::from_iter(paid.map(|paid| key(paid.script().as_bytes())))
+                Vec::from_iter(address(deposit))
+            }
+            // It is in no list of deposits, so nothing else has its txid.
+            Self::ReserveFunded { deposit } => {
+                address(deposit).into_iter().chain([key(deposit.outpoint.txid.as_ref())]).collect()
             }
             _ => Vec::new(),
         }

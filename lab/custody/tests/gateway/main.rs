@@ -8,6 +8,7 @@ mod bookmark;
 mod books;
 mod cursors;
 mod dust;
+mod evidence;
 mod history;
 mod idle;
 mod liars;
