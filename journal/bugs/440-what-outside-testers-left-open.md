@@ -14,7 +14,6 @@
 | W2 | A handover stops. |
 | W16, Y3, O7, D3, D4 | `may-leave`, `config check` or the dashboard give harmful advice. |
 | O1, W10 | An audit is wrong after a cut. |
-| G1, G3 to G7, G9, G11 | Lists, searches, balances and descriptors are wrong or partial. |
 | D1, D2, D5 to D10, S3 | The wrong node or cause is named, or none. |
 
 [A patch](440-sponsors-in-an-outage.patch) mends W5. It is not landed, since two checkers cap a child by the log's bids, and must change with it.

@@ -8,7 +8,7 @@
 
 **Cause.** `reserve_funded` was not filed.
 
-**Fix.** It is filed under its txid and address. Events that are filed already are not filed again.
+**Fix.** It is filed under its txid and address. Events that are filed already are not filed again. Our first form made a search for that txid panic, since it took each event there for one of our own transactions.
 
 **Test.** `a_search_finds_a_payment_to_the_reserve`.
 

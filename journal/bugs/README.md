@@ -229,7 +229,7 @@ The costs here are summaries, and most have not been measured.
 | 422 | [A false gateway hid a halt of any age](422-a-gateway-hid-a-halt.md) | fixed | After a halt, the address is proven only with the next sheet. |
 | 423 | [A stale gateway made the client report a halt that had ended](423-a-stale-gateway-claimed-a-halt.md) | fixed | Beside a gateway that reports a halt, the client waits for a later proof before it refuses. |
 | 424 | [`--patience` did not wait for a gateway that was restarting](424-no-patience-for-a-restart.md) | fixed | A wrong port fails only after `--patience`. |
-| 425 | [A restored gateway lists held deposits out of order](425-held-deposits-out-of-order.md) | open | |
+| 425 | [A restored gateway lists held deposits out of order](425-held-deposits-out-of-order.md) | fixed, for an index that begins with this release | A cursor among those deposits does not work at a gateway that an earlier release restored. |
 | 430 | [A replica with a slow disk kept a backlog, and the log stood once it was needed](430-a-slow-replica-keeps-a-backlog.md) | fixed | Not measured. A burst of messages now takes the overflow's lock. |
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |
@@ -265,6 +265,12 @@ The costs here are summaries, and most have not been measured.
 | 475 | [A restored gateway gives a part of the held deposits as the whole](475-a-part-of-the-held-list.md) | fixed, but for dust under a forfeited key | One more call. A deposit that is held between the two calls marks a whole list as incomplete. |
 | 476 | [A search denies a payment to the reserve](476-a-search-denies-a-payment.md) | fixed, but for events that rules 3 indexed | Two keys in the index for each payment. |
 | 477 | [Another federation's balance is shown despite `--genesis`](477-another-federations-balance.md) | fixed | One more call. With `--genesis`, a statement asks one gateway at a time. |
+| 478 | [The example bridge's books stay wrong, and it fails orders that would be payable](478-the-bridge-keeps-a-cursor-without-the-past.md) | fixed | An order that will fail can wait for an earlier one first. |
+| 479 | [A dead gateway hides a quote's refusal, and a deposit's fee](479-a-dead-gateway-hides-a-refusal.md) | fixed | While the honest gateways are down, a liar can end the wait for a quote. Nothing is signed then. |
+| 480 | [A restored gateway lists released dust twice](480-released-dust-is-listed-twice.md) | fixed | A reader of that account's deposits must go on at another gateway, or follow `status=credited`. |
+| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
+| 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
+| 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

@@ -45,6 +45,8 @@ class Victim:
         self.pages, self.newcomers = set(), set()
         # For how many more answers an account's statement begins after it has spent all that it had.
         self.gaps = collections.Counter()
+        # The amounts of the requests that reach no gateway, and whether gateways say that the federation is halted.
+        self.held_up, self.is_halted = set(), False
         self.start()
 
     def start(self):
@@ -64,6 +66,8 @@ class Victim:
 
     def relay(self, gateway, method, path, body):
         """The answer to one call, or None to hang up."""
+        if method == "POST" and self.held_up and json.loads(body)["amount"] in self.held_up:
+            return httpx.Response(502, text="Bad Gateway")
         fault = self.faults.popleft() if method == "POST" and self.faults else None
         if fault == "killed before sending":
             return self.kill(fault)
@@ -91,7 +95,9 @@ class Victim:
             threading.Timer(0.002, self.kill, ["killed as a page arrives"]).start()
         if "/statement" in path and self.gaps[path.split("/")[3]] and answer.status_code == 200:
             self.gaps[path.split("/")[3]] -= 1
-            return httpx.Response(200, json=answer.json() | {"history_after": 1, "opening_balance": 0})
+            return httpx.Response(200, json=answer.json() | {"history_after": 1, "opening_balance": 0, "items": []})
+        if path == "/v1/status" and self.is_halted and answer.status_code == 200:
+            return httpx.Response(200, json=answer.json() | {"halted": True})
         if "/statement" in path and path.split("/")[3] in self.newcomers and answer.status_code == 200:
             return httpx.Response(200, json=answer.json() | {"history_after": 1})
         return answer
@@ -255,6 +261,11 @@ class Story:
         self.order("dave", 80_000)
         self.await_orders()
         self.deposit_without_memos(new)
+        self.order_too_early()
+        self.start_without_the_past()
+        self.halt()
+        self.order("alice", 0, ends="failed")
+        self.await_orders()
 
     def deposit_without_memos(self, common):
         """The bridge gets money of its own, and opens an address for each user, one of whom has never had any."""
@@ -287,9 +298,42 @@ class Story:
         self.order("erin", 700_000)
         self.await_orders()
 
+    def order_too_early(self):
+        """Each second order is refused while the first is on its way, and payable after it."""
+        stranger = self.accounts["a stranger"] = ec.PrivateKey(os.urandom(32)).xonly().hex()
+        all_she_has = self.devnet.get(f"accounts/{self.accounts['erin']}")["balance"]
+        for payee, second, refusal in (
+            (self.accounts["erin"], ("erin", all_she_has), "insufficient_balance"),
+            (stranger, ("founder", 600, stranger), "quote: dust"),
+        ):
+            before = self.bridge.seen[refusal]
+            self.bridge.held_up.add(123_456)
+            self.order("founder", 123_456, payee)
+            self.order(*second)
+            eventually(refusal, lambda: self.bridge.seen[refusal] > before)  # noqa: B023
+            self.bridge.held_up.clear()
+            self.await_orders()
+
+    def start_without_the_past(self):
+        """At first no gateway has the lines for the addresses that the bridge has paid for. Only its statement shows them."""
+        self.bridge.newcomers.remove(self.accounts["bridge"])
+        self.bridge.gaps[self.accounts["bridge"]] = 4
+        self.bridge.kill("database lost while no gateway has the past", loses_database=True)
+        self.await_orders()
+        eventually("the past", lambda: not self.bridge.gaps[self.accounts["bridge"]])
+
+    def halt(self):
+        eventually("an address", self.shown_address)
+        self.bridge.is_halted = True
+        eventually("no address in a halt", lambda: not self.shown_address())
+        self.bridge.is_halted = False
+        eventually("an address after it", self.shown_address)
+
     def check(self):
         """The ledger and the federation's balances are the judges, and not the bridge's own account of things."""
         assert self.bridge.rows("SELECT state FROM orders ORDER BY number") == [(it["ends"],) for it in self.orders]
+        failed = {str(number) for number, order in enumerate(self.orders) if order["ends"] == "failed"}
+        assert {file.name for file in (self.folder / "failed").iterdir()} == failed
         paid = [order for order in self.orders if order["ends"] == "paid"]
         transfers = [(it["user"], it["to"], it["amount"]) for it in paid if len(it["to"]) == 64]
         assert [(it["account"], it["to"], it["amount"]) for it in self.devnet.get("transfers")["items"]] == transfers

@@ -49,7 +49,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", global = true)]
     genesis: Option<PathBuf>,
     /// How long to keep trying while a request is undecided, or a proof or a quote is missing.
-    #[arg(long, value_name = "TIME", global = true, default_value = "2min", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", global = true, default_value = "2min", value_parser = patience)]
     patience: Duration,
     #[command(flatten)]
     passphrase: PassphraseFile,
@@ -165,6 +165,12 @@ enum Until {
     Settled,
 }
 
+/// A longer one would overflow the clock, and nobody can tell it from this.
+fn patience(text: &str) -> Result<Duration, humantime::DurationError> {
+    const THIRTY_YEARS: Duration = Duration::from_secs(30 * 365 * 86_400);
+    Ok(humantime::parse_duration(text)?.min(THIRTY_YEARS))
+}
+
 fn amount() -> RangedU64ValueParser {
     clap::value_parser!(u64).range(..=Amount::MAX_MONEY.to_sat())
 }
@@ -209,7 +215,9 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                     Instructions::fetch(&gateway, memo).await?
                 };
                 if let Some(amount) = amount {
-                    common = common.for_amount(&gateway, Amount::from_sat(amount)).await?;
+                    common = common
+                        .for_amount(&gateway, Amount::from_sat(amount), trust.is_some(), patience)
+                        .await?;
                 }
                 format.print(&if let Some(number) = number { common.at(number)? } else { common })
             }

@@ -33,6 +33,7 @@ const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const LEAST_CEILING: Amount = Amount::from_sat(200_000);
 /// It may never ask for more than this, which is less than a payout of the most inputs costs at that rate.
 const HIGHEST_CEILING: Amount = Amount::from_sat(4_000_000);
+const OTHER_FEDERATION: &str = "the gateway serves another federation";
 
 /// What a depositor wants paid.
 pub struct Order {
@@ -162,7 +163,7 @@ async fn terms(
     // A liar can choose the round that ends the wait, so the bounds of earlier ones count too.
     let mut highest_bound = Amount::ZERO;
     let offers = loop {
-        let offers = newest_offers(gateways.len(), |index| offer(&gateways[index], to, amount)).await;
+        let offers = newest_offers(gateways.len(), |index| offer(&gateways[index], to, amount, ours)).await;
         let bounds = offers.iter().flatten().filter(|it| is_ours(it)).map(|(_, quote)| quote.max_fee);
         highest_bound = bounds.fold(highest_bound, Amount::max);
         // Without the genesis file, an offer may be a liar's for another federation, and only a second one shows that.
@@ -170,7 +171,7 @@ async fn terms(
         let is_enough =
             ours.is_some() && offers.iter().flatten().any(|it| is_ours(it) && it.1.fee <= LEAST_CEILING);
         let is_enough = is_enough && started.elapsed() >= QUOTE_PATIENCE;
-        let has_none = !offers.iter().flatten().any(is_ours);
+        let has_none = !offers.iter().any(|it| it.as_ref().map_or_else(is_refusal, is_ours));
         let is_awaited = |error: &anyhow::Error| lags(error) || has_none && is_down(error);
         let may_come = !is_enough && offers.iter().any(|it| it.as_ref().is_err_and(is_awaited));
         if !may_come || started.elapsed() >= patience {
@@ -201,10 +202,18 @@ fn ceiling(amount: Amount) -> Amount {
 /// What one gateway would have us sign: for which federation, and at what price.
 type Offer = (Digest, Quote);
 
-async fn offer(gateway: &Client, to: &dyn Recipient, amount: Amount) -> Result<Offer> {
+async fn offer(gateway: &Client, to: &dyn Recipient, amount: Amount, ours: Option<Digest>) -> Result<Offer> {
     let status = gateway.status().await?;
     ensure!(script_of(&to.to_string(), status.network).is_some(), "that is no address on {}", status.network);
-    Ok((status.federation_id, gateway.quote(to, amount).await?))
+    let quote = gateway.quote(to, amount).await;
+    // Its refusal would say nothing about ours.
+    ensure!(quote.is_ok() || ours.is_none_or(|ours| ours == status.federation_id), OTHER_FEDERATION);
+    Ok((status.federation_id, quote?))
+}
+
+/// Whether a gateway has said that no such request would be accepted. That is an answer too.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(crate::Error::problem).is_some_and(|it| matches!(it.status, 400 | 422))
 }
 
 /// An offer or an error from each gateway. Those that have answered are asked again until the last one has, so that a
@@ -235,11 +244,11 @@ where
 /// on it, which is why there is a [`ceiling`].
 fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<Offer> {
     let check = |offer: Offer| {
-        ensure!(federation.is_none_or(|ours| ours == offer.0), "the gateway serves another federation");
+        ensure!(federation.is_none_or(|ours| ours == offer.0), OTHER_FEDERATION);
         Ok(offer)
     };
     let mut offers: Vec<_> = offers.into_iter().map(|offer| check(offer?)).collect();
-    offers.sort_by_key(Result::is_err);
+    offers.sort_by_key(|offer| offer.as_ref().err().map(|error| !is_refusal(error)));
     let (federation, mut quote) = offers.remove(0)?;
     for (named, other) in offers.into_iter().flatten() {
         ensure!(named == federation, "the gateways name different federations; give `--genesis`");
@@ -364,7 +373,14 @@ async fn send_on_trust(
         // Even a 400 is not final: whoever has seen the request can send it once the account has money.
         Err(error) => Err(error.into()),
     };
-    let answers = unanimous(ask_each(gateways, ask).await, |answer| answer.as_ref().ok().copied());
+    let answers = ask_each(gateways, ask).await;
+    if let Some(urls) = without_the_past(gateways, &answers) {
+        bail!(
+            "it may have been paid, so sign no other. The answer of {urls} is `archived`, and will stay so: ask other \
+             gateways, with `--genesis` unless you trust them, or ask `custody log find`"
+        );
+    }
+    let answers = unanimous(answers, |answer| answer.as_ref().ok().copied());
     let advice = "Without `--genesis`, every gateway must give the same answer";
     let mut reasons = BTreeSet::new();
     for answer in answers.map_err(|error| undecided(format!("{error}. {advice}")))? {
@@ -379,8 +395,16 @@ async fn send_on_trust(
     )
 }
 
+/// The gateways that lack the history to answer, if any do. They can never agree with the others.
+fn without_the_past<T>(gateways: &Client, answers: &[Result<T>]) -> Option<String> {
+    let is_archived = |error: &anyhow::Error| error.downcast_ref().is_some_and(crate::Error::is_archived);
+    let lacking = answers.iter().enumerate().filter(|(_, answer)| answer.as_ref().is_err_and(is_archived));
+    let urls: Vec<_> = lacking.map(|(index, _)| gateways.url(index)).collect();
+    (!urls.is_empty()).then(|| urls.join(" and "))
+}
+
 /// Waits until the gateways agree that an accepted request has come this far. `tell` hears of each step on the way.
-/// It waits for an orphaned payout to return, but not for a halt to end, which may take days.
+/// It waits for an orphaned payout to return, but not for one that is given up, or for a halt to end, which may take days.
 /// Nothing proves a payout's progress, so it gives up once they have not all said the same for `patience`.
 pub async fn follow(
     gateways: &Client,
@@ -397,9 +421,14 @@ pub async fn follow(
     };
     let (mut told, mut agreed_at) = (None, Instant::now());
     loop {
-        let answers = ask_each(gateways, async |it| it.withdrawal(&request.account, request.id).await).await;
-        let is_archived = answers.iter().all(|it| it.as_ref().is_err_and(|error| error.is_archived()));
-        ensure!(!is_archived, "it is accepted, and no gateway remembers its payout: ask `custody log find`");
+        let answers =
+            ask_each(gateways, async |it| Ok(it.withdrawal(&request.account, request.id).await?)).await;
+        if let Some(urls) = without_the_past(gateways, &answers) {
+            bail!(
+                "it is accepted, so sign no other. About its payout the answer of {urls} is `archived`, and will stay \
+                 so: ask other gateways that you trust, or ask `custody log find`"
+            );
+        }
         // A gateway that denies the receipt is lying. One that has no word may be the only honest one.
         let words =
             answers.into_iter().map(|it| it.ok().flatten()).filter(|it| it.as_ref().is_none_or(fits_receipt));
@@ -418,6 +447,10 @@ pub async fn follow(
         match (Withdrawal { address: Some(request.address.clone()), ..word }) {
             withdrawal if withdrawal.orphaned == Orphaned::UNKNOWN => bail!(
                 "{}. Sign no other request: ask again once the federation has resumed, or ask your own Bitcoin node",
+                describe(&withdrawal)
+            ),
+            withdrawal if withdrawal.given_up => bail!(
+                "{}. It is still paid if that deposit settles again, so ask the custodians before you sign another",
                 describe(&withdrawal)
             ),
             withdrawal if withdrawal.status >= goal && withdrawal.orphaned == Orphaned::NO => {

@@ -1,6 +1,6 @@
 //! Where to pay a deposit, on a gateway's word. [`crate::proven`] checks that word.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked, bech32::segwit};
@@ -9,7 +9,7 @@ use federation::{AddressNumber, Amount, Epoch, Genesis, Key, Params, Position};
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde::Serialize;
 
-use crate::canvass::{ask_each, unanimous};
+use crate::canvass::{ask_each, unanimous, unopposed, until_unanimous};
 use crate::words::sat;
 use crate::{Client, Error};
 
@@ -27,6 +27,9 @@ pub struct Instructions {
     amount: Option<Amount>,
     /// What would be taken off that now, or else off `min_deposit`.
     fee: Amount,
+    /// How many gateways have given no quote for that amount.
+    #[serde(skip_serializing_if = "is_zero")]
+    unanswered: usize,
     /// No fee is more than this and a thousandth of the deposit.
     max_base_fee: Option<Amount>,
     confirmation_depth: u64,
@@ -34,6 +37,10 @@ pub struct Instructions {
     /// Where on the log the gateway said that it was.
     #[serde(skip)]
     pub(crate) position: Position,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// What says whose a deposit is.
@@ -91,13 +98,26 @@ impl Instructions {
         Ok(Self { payee: Payee::Number { number, uri: format!("bitcoin:{address}") }, address, ..self })
     }
 
-    /// The same with the fee for this amount: the highest that a gateway names.
-    pub async fn for_amount(self, gateways: &Client, amount: Amount) -> Result<Self> {
+    /// The same with the fee for this amount: the highest that a gateway names. Like the other terms, it needs every
+    /// gateway's word unless the address `is_proven`.
+    pub async fn for_amount(
+        self,
+        gateways: &Client,
+        amount: Amount,
+        is_proven: bool,
+        patience: Duration,
+    ) -> Result<Self> {
         let least = sat(self.min_deposit.to_sat());
         ensure!(amount >= self.min_deposit, "a deposit of less than {least} is held, and not credited");
-        let answers = ask_each(gateways, async |gateway| Ok(gateway.deposit_quote(amount).await?.fee)).await;
-        let fee = unanimous(answers, |_| ())?.into_iter().fold(Amount::ZERO, Amount::max);
-        Ok(Self { amount: Some(amount), fee, ..self })
+        let ask = async |gateway: &Client| Ok(gateway.deposit_quote(amount).await?.fee);
+        let fees = if is_proven {
+            unopposed(gateways, patience, ask, |_| (), |_| true).await?
+        } else {
+            until_unanimous(gateways, patience, ask, |_| ()).await?
+        };
+        let unanswered = gateways.each().count() - fees.len();
+        let fee = fees.into_iter().fold(Amount::ZERO, Amount::max);
+        Ok(Self { amount: Some(amount), fee, unanswered, ..self })
     }
 
     /// Of some instructions for one address, the terms that are safe whichever is true.
@@ -155,6 +175,7 @@ impl Instructions {
             min_deposit,
             amount: None,
             fee,
+            unanswered: 0,
             max_base_fee,
             confirmation_depth,
             seasoning_blocks,
@@ -193,6 +214,9 @@ impl fmt::Display for Instructions {
                     writeln!(f, "Until the federation has upgraded, a larger one can pay several percent.")?
                 }
             }
+        }
+        if self.unanswered > 0 {
+            writeln!(f, "No quote from {} of the gateways, so the fee may be higher.", self.unanswered)?;
         }
         if self.seasoning_blocks > 0 {
             writeln!(f, "It can be withdrawn {} blocks after that.", self.seasoning_blocks)?;

@@ -26,7 +26,13 @@ pub enum Event {
     /// A motion will never be carried: it cannot be put, or did not apply when it got its last approval.
     MotionFailed { motion: Digest, reason: String },
     /// An amendment, or the volume's size, has made this block the last of its volume. These parameters have changed, from the next block on.
-    VolumeOpened { volume: u64, params: BTreeMap<String, u64>, by_size: bool },
+    VolumeOpened {
+        volume: u64,
+        params: BTreeMap<String, u64>,
+        /// Events of rules 2 lack this.
+        #[schema(required = false)]
+        by_size: bool,
+    },
 
     /// A ceremony is open for dealings.
     CeremonyStarted { ceremony: CeremonyId, epoch: Epoch },

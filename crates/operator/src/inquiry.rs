@@ -160,6 +160,9 @@ impl Decision {
             Event::Accepted { sequence, .. } => {
                 (format!("accepted, as withdrawal {sequence}"), Some(*sequence))
             }
+            Event::AddressOpened { number, .. } => {
+                (format!("accepted, and opened address {}", number.0), None)
+            }
             _ => ("accepted, as a transfer".into(), None),
         };
         let (sat, script) = (request.amount.to_sat(), &request.script);

@@ -88,6 +88,11 @@ impl Cursor {
         Ok(Self { after, ..Self::by_event(view, None, false)? })
     }
 
+    /// The key that the reader has passed last, if it has passed all that came before the index.
+    pub fn beyond_the_start(&self) -> Option<u64> {
+        self.after.filter(|after| after.saturating_add(1) >= self.known.start)
+    }
+
     /// The page with the first `size` of these items, each of which comes with its key.
     pub fn page<T>(
         &self,
@@ -113,10 +118,11 @@ impl Cursor {
     }
 }
 
-/// Where the index begins, after where it once did.
+/// Where the index begins, after where it once did. A leading 0 names the order by age, in a way that earlier releases
+/// take for another beginning.
 fn beginning(view: &View) -> String {
-    let start = view.index.start().position;
-    view.index.origin().map_or(start.to_string(), |origin| format!("{origin}-{start}"))
+    let (start, order) = (view.index.start().position, if view.index.began_by_age() { "0" } else { "" });
+    view.index.origin().map_or(format!("{order}{start}"), |origin| format!("{order}{origin}-{start}"))
 }
 
 fn number(view: &View, text: &str) -> Result<u64, Problem> {

@@ -84,7 +84,7 @@ fn decided(view: &View, decision: Decision) -> Found {
 fn in_transaction(view: &View, txid: Txid, after: u64, size: usize) -> Vec<(u64, Found)> {
     let mut found: Vec<_> = mentions(view, txid.as_ref(), 0).collect();
     if let Some((_, Found::Event(event))) = found.first()
-        && let Some(payments) = event.fields["transaction"]["payments"].as_array()
+        && let Some(payments) = event.fields.get("transaction").and_then(|it| it["payments"].as_array())
         && let Some(first) = payments.first().and_then(|payment| payment["sequence"].as_u64())
     {
         let paid = view.index.accepted_in(Sequence(first)..Sequence(first + payments.len() as u64));

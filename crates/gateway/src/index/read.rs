@@ -126,6 +126,17 @@ impl Snapshot {
         })
     }
 
+    /// Whether an event beyond the number `after` has released dust to this account, whose memo the index never saw.
+    pub fn has_unseen_dust(&self, account: &Key, after: u64) -> bool {
+        let after = Table::UnseenDust.key(&[&account.0, &after.to_be_bytes()]);
+        self.scan(Table::UnseenDust.key(&[&account.0]), Some(after), false).next().is_some()
+    }
+
+    /// Whether it began with several deposits, and numbered them by age. Earlier releases went by their outpoints.
+    pub fn began_by_age(&self) -> bool {
+        self.get(&Table::Head.key(&[super::BY_AGE])).is_some()
+    }
+
     /// The events after this one, as JSON.
     pub fn events(&self, after: Place) -> impl Iterator<Item = (Place, String)> {
         let after = Some(Table::Events.numbered(after.number()));

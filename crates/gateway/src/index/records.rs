@@ -73,6 +73,8 @@ pub(super) enum Table {
     Openings,
     /// Its owner ‖ an address's number → the same
     AccountOpenings,
+    /// account ‖ the number of an event that released to it dust from before the index → nothing. The bare key has their count
+    UnseenDust,
 }
 
 impl Table {

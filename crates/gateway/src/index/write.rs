@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use client::api::{RequestKind, WithdrawalStatus};
 use federation::{
-    Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
+    Amount, Event, Height, Key, Planned, Position, Purpose, State, Timestamp,
     deposits::{Deposit, HoldReason},
 };
 use fjall::{Database, Keyspace, Result, Slice};
@@ -169,14 +169,13 @@ impl<'a> Batch<'a> {
 
     fn release(&mut self, number: u64, deposit: &Deposit, account: Key) -> Result<()> {
         let key = held_number_key(&deposit.outpoint);
-        // An index that began at a snapshot lacks the dust that the state had only counted.
-        let Some(old_number) = self.get(&key)? else {
-            self.add_deposit(number, &Deposit { account: Some(account), ..deposit.clone() }, None);
-            return Ok(());
+        let (old_number, named) = match self.get(&key)? {
+            Some(old_number) => {
+                let held = self.bytes(&DepositList::All.key(old_number))?.expect("it has a number");
+                (old_number, DepositRecord::decode(&held).deposit.account)
+            }
+            None => (self.place_unseen_dust(number, account)?, Some(account)),
         };
-        let held =
-            DepositRecord::decode(&self.bytes(&DepositList::All.key(old_number))?.expect("it has a number"));
-        let named = held.deposit.account;
         self.changes.extend([(key, None), (DepositList::Held.key(old_number), None)]);
         self.changes.extend(named.map(|named| (DepositList::Of(named).key(old_number), None)));
         for (number, is_old_place) in [(old_number, true), (number, false)] {
@@ -187,6 +186,15 @@ impl<'a> Batch<'a> {
             );
         }
         Ok(())
+    }
+
+    /// An index that began at a snapshot lacks the dust that the state had only counted. When some is released, it gets an
+    /// old place after the snapshot's deposits, so no cursor that has met it elsewhere meets it again.
+    fn place_unseen_dust(&mut self, release: u64, account: Key) -> Result<u64> {
+        let earlier: u64 = self.get(&Table::UnseenDust.key(&[]))?.unwrap_or(0);
+        self.put(Table::UnseenDust.key(&[]), &(earlier + 1));
+        self.put(Table::UnseenDust.key(&[&account.0, &release.to_be_bytes()]), &());
+        Ok(Place::end_of(Position(0)).number() / 2 + earlier)
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {

@@ -7,7 +7,7 @@ use client::{
     api::{DepositQuery, DepositStatus},
     canvass::{ask_each, unanimous},
 };
-use federation::{Key, dust::Dust, governance::Objection};
+use federation::{Key, Position, dust::Dust, governance::Objection};
 
 /// This held deposit as the gateways list it, for `account`, or else for the one in its memo.
 pub(super) async fn look_up(gateways: &Client, outpoint: OutPoint, account: Option<Key>) -> Result<Dust> {
@@ -19,6 +19,12 @@ pub(super) async fn look_up(gateways: &Client, outpoint: OutPoint, account: Opti
             let page = page.with_context(|| {
                 format!("{}, unless it is dust that a gateway lists", Objection::NotHeld(outpoint))
             })?;
+            ensure!(
+                !page.items.is_empty() || page.history_after == Position(0),
+                "{outpoint} is not held, unless it is dust from before position {}. {} lacks that past: ask other gateways",
+                page.history_after,
+                gateway.url(0)
+            );
             ensure!(!page.items.is_empty(), Objection::NotHeld(outpoint));
             if let Some(found) = page.items.iter().find(|deposit| deposit.vout == outpoint.vout) {
                 return Ok((found.amount, found.epoch, found.height, found.account));

@@ -32,6 +32,7 @@ fn truth(kind: &str, path: &str, body: Value) -> Value {
             "pause": {"paused": false, "votes": []}, "sweeps": [], "params": Params::default(),
         }),
         "quote" => json!({"position": 1, "fee": 1_000, "max_fee": 5_000}),
+        "deposit-quote" => json!({"position": 1, "fee": 700, "max_fee": 5_000}),
         "accounts" => json!({"position": 1, "account": path[3], "balance": 7_000, "available": 7_000}),
         "send" => json!({
             "status": "accepted", "sequence": 7, "fee": 1_000, "account": body["account"], "id": body["id"], "position": 1,
@@ -442,4 +443,58 @@ async fn an_honest_quote_still_counts_after_a_liar_has_dragged_out_the_wait() {
     let line = format!("withdraw --to {OURS} --amount 1000000000 --request 1000000000");
     let (_, said) = depositor.run_patiently(&line, "2min", &format!("{liar},{honest}")).await;
     assert_eq!(depositor.signed_bound(1_000_000_000), Some(3_500_000), "{said}");
+}
+
+/// It hangs up on every caller.
+pub async fn dead() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    url
+}
+
+/// A command with more patience than the test has.
+async fn must_end(depositor: &Depositor, line: &str, gateways: &str) -> (bool, String) {
+    tokio::time::timeout(harness::PATIENCE, depositor.run_patiently(line, "15min", gateways)).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_dead_gateway_hides_no_refusal_of_a_quote() {
+    let gateways = format!("{},{}", dead().await, gateway("quote", problem(400, "dust", "")).await);
+    let line = format!("withdraw --to {OURS} --amount 100 --request 100");
+    let (succeeded, said) = must_end(&Depositor::new(), &line, &gateways).await;
+    assert!(!succeeded && said.contains("dust"), "{said}");
+}
+
+#[tokio::test]
+async fn the_fee_of_a_deposit_is_awaited_with_any_patience() {
+    let recovers = changing_gateway("deposit-quote", vec![problem(503, "catching_up", ""), json!({})]).await;
+    let depositor = Depositor::new();
+    let line = format!("deposit {} --amount 1000000", client::api::AccountName(depositor.account));
+    let (succeeded, said) = depositor.run_patiently(&line, "500000000000y", &recovers).await;
+    assert!(succeeded && said.contains("now 700 sat"), "{said}");
+}
+
+#[tokio::test]
+async fn follow_names_a_gateway_that_lacks_the_past() {
+    let (depositor, whole) = (Depositor::new(), honest().await);
+    assert!(depositor.withdraw(10_000, &[&whole]).await.0);
+    for kind in ["send", "withdrawals"] {
+        let restored = gateway(kind, problem(503, "archived", "")).await;
+        let (succeeded, said) = must_end(&depositor, "follow 10000", &format!("{whole},{restored}")).await;
+        assert!(!succeeded && said.contains(&restored) && said.contains("sign no other"), "{said}");
+        assert!(!said.contains("same command again"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn follow_ends_when_a_payout_is_given_up() {
+    let depositor = Depositor::new();
+    assert!(depositor.withdraw(10_000, &[&honest().await]).await.0);
+    let steps = [false, true].map(|it| json!({"status": "broadcast", "given_up": it}));
+    let gateway = changing_gateway("withdrawals", steps.into()).await;
+    for line in ["follow 10000", "follow 10000 --until broadcast"] {
+        let (succeeded, said) = must_end(&depositor, line, &gateway).await;
+        assert!(!succeeded && said.contains("UNPAID, as its payout spends a deposit that is lost"), "{said}");
+    }
 }
