@@ -8,10 +8,10 @@
 
 **Cause.** No address was watched before the first opening, and the owner was looked up at settlement.
 
-**Fix.** Members watch at least `address_step` numbers ahead. A payment is held if its block is no higher than the members' tip at the opening.
+**Fix.** Members watch at least `address_step` numbers ahead. A payment is held if its block is no higher than the members' tip at the opening, and is [stamped no later](550-a-replaced-block-held-a-deposit.md).
 
-**Left.** A stranger who opens the number before most members have reported the block still gets the money. While the payment is in the mempool, the log and the chain show exactly what they would for an owner who opens and then pays, so no rule can help. A payment far ahead is never seen. And the rule compares only heights, so the stranger also gets a payment that a reorganisation mines again after the opening (a tester's XM2).
+**Left.** A stranger who opens the number before most members have reported the block still gets the money. While the payment is in the mempool, the log and the chain show exactly what they would for an owner who opens and then pays, so no rule can help. A payment far ahead is never seen. The stranger also gets a payment that a reorganisation mines again after the opening (a tester's XM2).
 
 **Tests.** `a_payment_that_was_mined_before_its_opening_is_held`, and `known_bug_388_a_payment_that_waits_in_the_mempool_goes_to_no_stranger`.
 
-**Cost.** Every federation scans for numbered addresses. A reorganisation can get a payment held that closely follows its opening.
+**Cost.** Every federation scans for numbered addresses.

@@ -36,3 +36,5 @@ On real processes, a third found no wrong answer, and no stall from one wrong cl
 **Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** The forged history and the reorganisation beyond memory moved there: the forger holds every key, and a bounded state must forget. Lost replicas and clocks that stay ahead remain open, since a vote off the log could end both. Signers take no block that is stamped over an hour ahead, so such a block is never confirmed.
 
 **Lost replicas are fixed** by [the cut](../55-the-cut.md), which is that vote off the log. Its test is now `custodians_can_replace_more_than_f_replicas_that_are_lost`. A cut also drops blocks that are stamped over an hour ahead. Only a smaller leap of the clocks is still open, and does harm for an hour at most.
+
+**The smaller leap is fixed for new federations off regtest,** which must have a `request_lifetime_s` of two hours ([entry 108](../108-finishing-before-saving.md)). Bitcoin's default was 15,000 s already. The tests are `with_real_coins_a_request_outlives_every_leap_of_the_clocks_that_signers_confirm` and `with_the_lifetime_for_real_coins_no_confirmed_leap_expires_a_fresh_request`. On a fast chain the state then remembers up to twelve times as many requests. It stays open for devnets, and for stored federations with a shorter lifetime. Deadlines and proofs still wait for the leap to pass.

@@ -212,7 +212,7 @@ The costs here are summaries, and most have not been measured.
 | 385 | [A withdrawal's last part was held as dust](385-a-last-part-is-dust.md) | fixed | Nothing. |
 | 386 | [A devnet held a timely deposit as late](386-a-devnet-holds-a-timely-deposit.md) | fixed | In a burst, the devnet's timestamps break Bitcoin's rule. |
 | 387 | [The books hid an unpaid withdrawal](387-books-hide-an-unpaid-withdrawal.md) | fixed in the books | Nothing. |
-| 388 | [A payment to an unopened address was unseen, or went to a stranger](388-a-payment-before-its-opening.md) | partly fixed | Every federation scans for numbered addresses. A reorganisation can get a payment held that closely follows its opening. |
+| 388 | [A payment to an unopened address was unseen, or went to a stranger](388-a-payment-before-its-opening.md) | partly fixed | Every federation scans for numbered addresses. |
 | 389 | [A key that a slow move had reached could not be forfeited](389-a-key-that-cannot-be-forfeited.md) | fixed | A new field in `forfeited`. |
 | 390 | [A coin that is written off is never swept](390-a-written-off-coin-is-never-swept.md) | open |  |
 | 391 | [A key renewal drops a vote to pause](391-a-renewal-drops-a-vote-to-pause.md) | fixed | A member whose stolen key has voted must withdraw that vote with its new key. |
@@ -257,7 +257,7 @@ The costs here are summaries, and most have not been measured.
 | 449 | [After `address_step` was raised, a payment within it went unseen](449-a-raised-step-was-not-watched.md) | fixed | None known. |
 | 510 | [A repeated command ignored a lower `--max-fee`](510-a-rerun-ignored-a-lower-bound.md) | fixed | None known. |
 | 511 | [Unconfirmed segments can be archived and pruned, and a restore can refuse the right cut](511-unconfirmed-segments-are-archived.md) | open | Nothing yet. |
-| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
+| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | fixed | See 550. |
 | 450 | [Signers that were unsure stopped the log](450-unsure-signers-stopped-the-log.md) | fixed | A new state in polls. If t signers are unsure, it takes a waiver. |
 | 513 | [Signers gave back only two segments, and only while the log stood still](513-signers-gave-back-two-segments.md) | fixed | A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still. |
 | 514 | [A spare showed a certificate whose block nobody gave](514-a-spare-showed-and-never-gave.md) | fixed | A spare asks the replicas for their heads four times a second while the log stands still or rests. |
@@ -271,6 +271,7 @@ The costs here are summaries, and most have not been measured.
 | 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
+| 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed, as far as blocks' timestamps are true | A block that is stamped ahead protects no payment to an unopened address. |
 
 ## What the fixes cost together
 

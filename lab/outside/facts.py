@@ -200,7 +200,7 @@ class Facts(Record):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
                 number = self.number_of[script]
-                owner = owner_of.get(number) if memos.opened_at(tips, number) < height else None
+                owner = owner_of.get(number) if memos.follows_opening(tips, number, height, self.stamp_at(height)) else None
                 memo, unowned = (owner, "no_memo") if number else owners[vout]
                 reason = self.hold_reason(transaction, vout, height, memo, unowned)
                 if reason or memo != "reserve":

@@ -35,6 +35,7 @@ def owners(scripts: Sequence[bytes], ours: Container[bytes]) -> dict[int, tuple[
     return dict.fromkeys(places, (None, "ambiguous"))
 
 
-def opened_at(tips: Sequence[dict], number: int) -> int:
-    """The tip at which an address was opened, by the `opening_tip` events. Its owner gets only what is mined above that."""
-    return next((event["tip"] for event in reversed(tips) if event["number"] <= number), 0)
+def follows_opening(tips: Sequence[dict], number: int, height: int, stamp: int) -> bool:
+    """Whether a block is higher or later than an address's opening, by the `opening_tip` events. Only then does the owner get its payments."""
+    event = next((event for event in reversed(tips) if event["number"] <= number), None)
+    return event is None or height > event["tip"] or stamp > event["time_s"]

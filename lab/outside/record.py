@@ -113,6 +113,10 @@ class Record:
         """Each height's hash and transactions, on the branch that won."""
         return [bitcoin.block(row["hex"]) for row in self.rows["block"]]
 
+    def stamp_at(self, height: int) -> int:
+        """The time in the header of that branch's block."""
+        return int.from_bytes(bytes.fromhex(self.rows["block"][height]["hex"][136:144]), "little")
+
     @cached_property
     def mined(self) -> list:
         return [(height, each) for height, (_, transactions) in enumerate(self.chain) for each in transactions]

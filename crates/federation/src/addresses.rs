@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
-    Event, Height, Key, Request, State,
+    Event, Height, Key, Request, State, Timestamp,
+    settlement::Summary,
     withdrawals::{Deferral, Refusal, Rejection},
 };
 
@@ -63,13 +64,27 @@ pub(crate) fn owner_in(script: &Script) -> Option<Key> {
     script.as_bytes().strip_prefix(OPENING_PREFIX)?.try_into().ok().map(Key)
 }
 
-/// The ledger's tip at each recent opening, by the first number that was opened at it.
+/// How far the ledger had come at an opening.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct OpeningTip {
+    tip: Height,
+    /// A block with a later stamp was made after the opening, and has replaced the one that members had seen.
+    time_s: u64,
+}
+
+/// That, for the recent openings.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct OpeningTips(#[serde(deserialize_with = "crate::decode_map")] OrdMap<AddressNumber, Height>);
+pub(crate) struct OpeningTips {
+    /// By the first number that each holds for.
+    #[serde(deserialize_with = "crate::decode_map")]
+    by_number: OrdMap<AddressNumber, OpeningTip>,
+    /// When the members' tip last changed.
+    pub(crate) tip_since: Timestamp,
+}
 
 impl OpeningTips {
-    fn of(&self, number: AddressNumber) -> Option<Height> {
-        self.0.range(..=number).next_back().map(|(_, tip)| *tip)
+    fn of(&self, number: AddressNumber) -> Option<OpeningTip> {
+        self.by_number.range(..=number).next_back().map(|(_, tip)| *tip)
     }
 }
 
@@ -84,18 +99,20 @@ impl State {
         self.accounts.owner(number.0)
     }
 
-    /// Whom a payment to this address at this height is for. Anyone who sees a paid address could open it, so an opening
-    /// claims nothing that was mined before it.
-    pub(crate) fn owner_at(&self, number: AddressNumber, height: Height) -> Option<Key> {
-        self.owner_of(number).filter(|_| self.opening_tips.of(number).is_none_or(|tip| tip < height))
+    /// Whom a payment to this address in this block is for. Anyone who sees a paid address could open it, so an opening
+    /// claims nothing that was mined before it. Reports name no shallow block by its hash, so height and stamp must both say so.
+    pub(crate) fn owner_in_block(&self, number: AddressNumber, block: &Summary) -> Option<Key> {
+        let is_later =
+            |opened: OpeningTip| block.height > opened.tip || u64::from(block.time_s) > opened.time_s;
+        self.owner_of(number).filter(|_| self.opening_tips.of(number).is_none_or(is_later))
     }
 
     /// Drops the tips at which no block can settle again.
     pub(crate) fn forget_old_openings(&mut self) {
-        while let Some(&(number, tip)) = self.opening_tips.0.get_min()
+        while let Some(&(number, OpeningTip { tip, .. })) = self.opening_tips.by_number.get_min()
             && self.settled_height().since(tip) > self.params.reorg_memory_blocks
         {
-            self.opening_tips.0.remove(&number);
+            self.opening_tips.by_number.remove(&number);
         }
     }
 
@@ -124,9 +141,11 @@ impl State {
         }
         self.accounts.open_address(owner);
         let (number, tip) = (AddressNumber(self.opened_addresses()), self.tip());
-        if self.opening_tips.of(number) != Some(tip) {
-            self.opening_tips.0.insert(number, tip);
-            self.emit(Event::OpeningTip { number, tip });
+        // A block of this very second is taken to be later, unless the tip is of this second too.
+        let time_s = (self.now.0 / 1_000).saturating_sub(1).max(self.opening_tips.tip_since.0 / 1_000);
+        if self.opening_tips.of(number) != Some(OpeningTip { tip, time_s }) {
+            self.opening_tips.by_number.insert(number, OpeningTip { tip, time_s });
+            self.emit(Event::OpeningTip { number, tip, time_s });
         }
         self.emit(Event::AddressOpened { request, owner, number, fee });
     }

@@ -201,6 +201,12 @@ pub enum BadSetting {
 }
 
 impl Params {
+    /// A signer leaves a block alone that is stamped further ahead of its own clock, since the log's time never comes back.
+    pub const MAX_LEAD_MS: u64 = 3_600_000;
+    /// With this `request_lifetime_s`, no leap of the log's time that signers confirm expires a fresh request. Only a founding
+    /// can demand it, since no amendment can bring it about.
+    pub const LEAP_PROOF_LIFETIME_S: u64 = 2 * Self::MAX_LEAD_MS / 1_000;
+
     /// What `genesis assemble` chooses: these settings, and for the rest what suits the ledger that they describe.
     pub fn recommended(settings: &[(String, String)]) -> Result<Self, BadSetting> {
         let (fee_cover_percent, sweep_patience_blocks) = (FEE_COVER_PERCENT, SWEEP_PATIENCE_BLOCKS);

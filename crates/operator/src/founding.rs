@@ -112,6 +112,7 @@ impl Founding {
         let links = plan_links(self.link_mbit, self.members.len(), self.readers, self.replicas.len());
         let params = recommended(self.network, links, &self.settings)?;
         check_for_real_coins(self.network, &params, links.members)?;
+        check_lifetime(self.network, &params)?;
         Ok(params)
     }
 }
@@ -140,9 +141,19 @@ fn recommended(network: Network, links: Links, settings: &[(String, String)]) ->
         ("pool_coins", pool),
         ("max_coins", pool.max(REAL_POOL_COINS).saturating_mul(2)),
         ("grace_margin_s", Params::least_grace_margin_s(network)),
+        ("request_lifetime_s", paced.request_lifetime_s.max(Params::LEAP_PROOF_LIFETIME_S)),
         ("reserve_floor", REAL_RESERVE_FLOOR.to_sat()),
     ];
     Ok(choose(&real.map(|(name, value)| (name.to_owned(), value.to_string())))?)
+}
+
+fn check_lifetime(network: Network, params: &Params) -> Result<()> {
+    let least_s = Params::LEAP_PROOF_LIFETIME_S;
+    ensure!(
+        network == Network::Regtest || params.request_lifetime_s >= least_s,
+        "on {network}, `request_lifetime_s` must be at least {least_s}, or a leap of the replicas' clocks could expire every new request"
+    );
+    Ok(())
 }
 
 /// Fails for parameters that only a test can afford, with a committee of so many members.
@@ -295,5 +306,22 @@ mod tests {
         assert!(put_first(&mut replicas, &["e".into()]).is_err());
         put_first(&mut replicas, &["d".into(), "b".into()]).unwrap();
         assert_eq!(replicas.map(|replica| replica.name), ["b", "d", "a", "c"]);
+    }
+
+    #[test]
+    fn with_real_coins_a_request_outlives_every_leap_of_the_clocks_that_signers_confirm() {
+        let chosen =
+            |network, name: &str, value: &str| usual_params(network, &[(name.into(), value.into())]).unwrap();
+        for interval_ms in ["1000", "30000", "600000"] {
+            let params = chosen(Network::Signet, "block_interval_ms", interval_ms);
+            assert!(params.request_lifetime_s * 1_000 >= 2 * Params::MAX_LEAD_MS);
+            check_lifetime(Network::Signet, &params).unwrap();
+        }
+        let short = chosen(Network::Signet, "request_lifetime_s", "7199");
+        assert!(
+            check_lifetime(Network::Signet, &short).is_err()
+                && check_lifetime(Network::Regtest, &short).is_ok()
+        );
+        assert!(short.check_for(Network::Signet).is_ok(), "a stored federation could not be amended");
     }
 }

@@ -82,8 +82,8 @@ def reported_at(facts, first_reports):
 def early_blocks(facts, start, reported):
     """The height and position of each block that settled from `start` on, up to the first that is as late as `reported`."""
     stamps = {block: time for report in facts.entries["report"] for block, time in report.stamps.items()}
-    for height, row in enumerate(facts.rows["block"]):
-        stamps[height, facts.chain[height][0]] = int.from_bytes(bytes.fromhex(row["hex"][136:144]), "little")
+    for height, (block, _) in enumerate(facts.chain):
+        stamps[height, block] = facts.stamp_at(height)
     settled = (event for event in facts.happened("block_settled") if event["position"] >= start)
     later = facts.log[reported].time // 1000
     early = takewhile(lambda event: event["position"] < reported or stamps[event["height"], event["hash"]] < later, settled)

@@ -159,6 +159,9 @@ impl State {
         let relayed = median(reports.iter().map(|report| report.relayed));
         self.settlement.stuck = tally_stuck(&reports);
         if let (Some(tip), Some(relayed)) = (tip, relayed) {
+            if tip != self.tip() {
+                self.opening_tips.tip_since = self.now;
+            }
             self.settlement.observe(tip, estimates, committee);
             self.mark_relayed(relayed);
         }

@@ -205,6 +205,21 @@ fn a_payment_that_was_mined_before_its_opening_is_held() {
     assert_eq!((world.balance(first), world.balance(thief)), (0, 70_000));
 }
 
+#[test]
+fn a_payment_that_follows_its_opening_is_credited_in_a_block_that_replaces_the_tip() {
+    for depth in [1, 5] {
+        let mut world = world();
+        world.pay(&script(&world, 0, 1), &[60_000], None);
+        world.advance(6);
+        world.wait(1_000);
+        let owner = open(&mut world);
+        world.pay(&script(&world, 0, 1), &[50_000], None);
+        world.reorganise(depth);
+        world.advance(12);
+        assert_eq!((world.balance(owner), held(&world)), (50_000, vec![(60_000, HoldReason::NoMemo)]));
+    }
+}
+
 /// The log, and so any rule, sees the same as when an owner opens an address and then pays it.
 #[test]
 #[should_panic(expected = "a stranger has it")]

@@ -51,8 +51,8 @@ fn a_halt_beyond_memory_ends_when_the_old_chain_returns_and_leaves_the_way_to_ne
 
 /// A quorum started with clocks that were ahead, made one block, and has been put right. No block may be earlier than its
 /// parent, so the log's time stands at that block's.
-fn accepts_a_request_after_a_jump(jump_ms: u64) -> bool {
-    let mut world = World::small();
+fn accepts_a_request_after_a_jump(request_lifetime_s: u64, jump_ms: u64) -> bool {
+    let mut world = World::funded(Params { request_lifetime_s, ..Params::default() }, &[150_000; 40]);
     let request = world.request(10_000);
     world.step_by(jump_ms);
     world.post(&request);
@@ -60,10 +60,19 @@ fn accepts_a_request_after_a_jump(jump_ms: u64) -> bool {
 }
 
 #[test]
+fn with_the_lifetime_for_real_coins_no_confirmed_leap_expires_a_fresh_request() {
+    assert!(accepts_a_request_after_a_jump(Params::LEAP_PROOF_LIFETIME_S, Params::MAX_LEAD_MS));
+}
+
+/// A devnet has this lifetime, and so may a federation on a fast chain that an earlier release has founded.
+#[test]
 #[should_panic(expected = "a request with the true time is not accepted")]
 fn known_bug_52_requests_are_accepted_again_once_the_replicas_clocks_are_put_right() {
-    assert!(accepts_a_request_after_a_jump(1_000));
-    assert!(accepts_a_request_after_a_jump(86_400_000), "a request with the true time is not accepted");
+    assert!(accepts_a_request_after_a_jump(600, 1_000));
+    assert!(
+        accepts_a_request_after_a_jump(600, Params::MAX_LEAD_MS),
+        "a request with the true time is not accepted"
+    );
 }
 
 /// No ledger has one transaction in two blocks of a chain, so every member that reports this one lies.
