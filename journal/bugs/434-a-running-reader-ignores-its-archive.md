@@ -1,17 +1,15 @@
-# 434. A running node never looks in its archive again
+# 434. A running node never looked in its archive again
 
-**Status:** open.
+**Status:** fixed.
 
 **Found** by a tester, as TC3.
 
 **How it showed.** A signer, a replica, a gateway and a sponsor were paused or cut off while the others archived and pruned their segment. None was ready 80 s after the network had healed, although their archive had the file. A restart mended all four.
 
-**Cause.** `follower::Reader` chooses between the archive and the replicas once, when it opens a segment.
+**Cause.** `follower::Reader` chose between the archive and the replicas once, when it opened a segment.
 
-**Fix to try.** None has been built. A reader should try every source for as long as it waits. Merely looking for the file again is not safe: storage that hangs under the archive would then stop every node whose log pauses.
+**Fix.** A thread of its own looks for the file each second, and the reader takes each block from whichever source has it ([entry 106](../106-readers-try-every-source.md)).
 
-**Test.** `known_bug_434_a_waiting_reader_takes_a_volume_that_has_reached_its_archive`.
+**Tests.** `a_waiting_reader_takes_a_volume_that_has_reached_its_archive`.
 
-**Not landed.** [A draft](434-readers-and-the-audit.patch) reads the archive on a thread of its own, and also addresses W8, O1 and part of W10. It has never been compiled.
-
-**Cost.** Nothing yet.
+**Cost.** One thread for each reader.

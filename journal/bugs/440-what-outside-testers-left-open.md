@@ -6,14 +6,12 @@
 
 | Ids | What happens |
 |---|---|
-| W8, F11, TO2 | Bad bits at several replicas stop all readers. A damaged or hanging archive stops a node that replicas could serve. |
-| W15, G10, F6 | A node waits for ever for a pruned segment or a silent address. |
+| F6 | A node waits for ever for a silent address. |
 | O5, O6, O9 | The guide's steps fail after a change of passphrase, a renewal, or a cut beside an archive. |
 | W3, W5, Y5 | A payout stays unmined or unsigned. |
 | W13 | Requests are deferred long after a spike in fees. |
 | W2 | A handover stops. |
 | W16, Y3, O7, D3, D4 | `may-leave`, `config check` or the dashboard give harmful advice. |
-| O1, W10 | An audit is wrong after a cut. |
 | D1, D2, D5 to D10, S3 | The wrong node or cause is named, or none. |
 
 [A patch](440-sponsors-in-an-outage.patch) mends W5. It is not landed, since two checkers cap a child by the log's bids, and must change with it.

@@ -235,6 +235,8 @@ The costs here are summaries, and most have not been measured.
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |
 | 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | fixed | While disks are that slow, a faulty leader's turn takes as long, and it can stamp its block that far back. |
 | 434 | [A running node never looks in its archive again](434-a-running-reader-ignores-its-archive.md) | open | Nothing yet. |
+| 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | open | Nothing yet. |
+| 434 | [A running node never looked in its archive again](434-a-running-reader-ignores-its-archive.md) | fixed | One thread for each reader. |
 | 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
 | 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
@@ -272,6 +274,13 @@ The costs here are summaries, and most have not been measured.
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed, as far as blocks' timestamps are true | A block that is stamped ahead protects no payment to an unopened address. |
+| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
+| 535 | [A damaged or hanging archive stopped nodes that did not need it](535-a-bad-archive-stopped-nodes.md) | fixed | While storage hangs, each segment costs half a second and a few idle threads. A replica finds its archive's files a second after its start. |
+| 536 | [One bad bit at each replica stopped all readers](536-rot-at-every-replica-stopped-readers.md) | fixed | More signature checks for one batch after a bad block. |
+| 537 | [After a cut, an audit with `--progress` called the log forked](537-a-cut-spoilt-an-audits-progress.md) | fixed | The file is twice as large. |
+| 538 | [Without a cut's file, an audit passed the dropped branch or reported a theft](538-an-audit-of-a-dropped-branch.md) | fixed | One round of answers for each live audit, or 3 to 15 s if they do not come. |
+| 539 | [An audit waited without a word, and crashed under `head`](539-an-audit-waited-in-silence.md) | fixed | Nothing. |
+| 540 | [A node whose place was pruned blamed the replicas](540-a-pruned-place-was-not-named.md) | partly fixed | Nothing. |
 
 ## What the fixes cost together
 

@@ -57,6 +57,18 @@ impl Mispriced {
     }
 }
 
+/// The two audits in a progress file. Each is a progress file by itself, or empty.
+#[derive(Default)]
+pub(super) struct Saved {
+    pub last: Vec<u8>,
+    /// One whose end was seen to be confirmed, so that no cut drops it.
+    pub fallback: Vec<u8>,
+}
+
+fn with_sum(bytes: &[u8]) -> Vec<u8> {
+    [bytes, &Sha256::digest(bytes)[..]].concat()
+}
+
 /// Applies blocks, and checks what each caused.
 pub struct Auditor {
     state: Arc<State>,
@@ -86,17 +98,16 @@ impl Auditor {
     }
 
     /// All that it knows, with a checksum. One release writes what the next reads, so the encoding may only grow at its end.
-    pub(super) fn save(&self, testimony: &Testimony) -> Vec<u8> {
+    /// It ends with the `fallback`, which is an earlier audit's progress or empty.
+    pub(super) fn save(&self, testimony: &Testimony, fallback: &[u8]) -> Vec<u8> {
         let snapshot = Snapshot { state: Arc::clone(&self.state), hash: self.hash }.encode();
         let all = (snapshot, self.counts, &self.spending, &self.charges, &self.snapshots, &self.mispriced);
         let pages: Vec<_> = self.state.pages().map(Page::bytes).collect();
-        let mut bytes = postcard::to_stdvec(&(all, testimony, pages)).expect("it is plain data");
-        bytes.extend(Sha256::digest(&bytes));
-        bytes
+        with_sum(&postcard::to_stdvec(&(all, testimony, pages, fallback)).expect("it is plain data"))
     }
 
     /// Goes on from what [`Self::save`] gave, if that was for the federation of `opening`.
-    pub(super) fn resume(saved: &[u8], opening: &State) -> Result<Self, BadSnapshot> {
+    pub(super) fn resume(saved: &[u8], opening: &State) -> Result<(Self, Saved), BadSnapshot> {
         let sound =
             saved.split_last_chunk::<32>().filter(|(bytes, sum)| Sha256::digest(bytes)[..] == sum[..]);
         let (((checkpoint, snapshot), counts, spending, charges, snapshots, mispriced), rest) =
@@ -104,10 +115,15 @@ impl Auditor {
         let (mut testimony, rest) =
             postcard::take_from_bytes::<Testimony>(rest).or(Err(BadSnapshot::Damaged))?;
         // Under version 2 of the rules it ended here.
-        let pages = postcard::from_bytes::<Vec<&[u8]>>(rest).unwrap_or_default().into_iter().map(Page::new);
+        let (pages, rest) = postcard::take_from_bytes::<Vec<&[u8]>>(rest).unwrap_or_default();
+        let pages = pages.into_iter().map(Page::new);
+        let saved = Saved {
+            last: with_sum(&saved[..saved.len() - 32 - rest.len()]),
+            fallback: postcard::from_bytes(rest).unwrap_or_default(),
+        };
         let Snapshot { state, hash } = Snapshot::decode(checkpoint, snapshot, pages.collect(), opening)?;
         testimony.trim_to(&state);
-        Ok(Self { state, hash, counts, spending, charges, snapshots, mispriced, testimony })
+        Ok((Self { state, hash, counts, spending, charges, snapshots, mispriced, testimony }, saved))
     }
 
     /// The hash of the last block.

@@ -29,6 +29,7 @@ use futures::FutureExt;
 use serde::Serialize;
 use tokio::runtime::Handle;
 
+use self::auditor::Saved;
 pub use self::{
     auditor::{Auditor, Counts, Mispriced},
     failure::Failure,
@@ -65,6 +66,8 @@ pub struct Report {
     pub confirmed_to: Position,
     /// Whether a live audit found the log standing still, or heard too few replicas. Those that did not answer may then have more of it.
     pub may_be_old: bool,
+    /// Whether a live audit asked the members, and too few confirmed `position`. They are down, or have left it by a cut whose file is missing here.
+    pub members_silent: bool,
     /// Every activated epoch, as the gateway shows it.
     pub epochs: Vec<EpochView>,
     /// What the log holds.
@@ -79,12 +82,14 @@ pub struct Report {
     pub testimony: Testimony,
     #[serde(skip)]
     auditor: Arc<Auditor>,
+    #[serde(skip)]
+    fallback: Arc<[u8]>,
 }
 
 impl Report {
     /// Saves a sound audit's progress again, so that the next one skips what has been borne out of `testimony`.
     pub fn save(&self, progress: &Path) -> Result<(), Error> {
-        save(&self.auditor, &self.testimony, progress)
+        save(&self.auditor, &self.testimony, &self.fallback, progress)
     }
 }
 
@@ -111,7 +116,9 @@ pub async fn live_to(
         let mut may_be_old = false;
         let read = |auditor: &mut Auditor| read_live(&federation, auditor, height, &mut may_be_old);
         let report = audit(&federation, progress.as_deref(), read)?;
-        Ok(Report { may_be_old, ..report })
+        let is_confirmed = || federation.is_confirmed(Arc::new(report.state.clone()), report.auditor.hash());
+        let members_silent = report.sound && !Handle::current().block_on(is_confirmed());
+        Ok(Report { may_be_old, members_silent, ..report })
     };
     tokio::task::spawn_blocking(audit).await.unwrap_or(Err(Error::Stopped))
 }
@@ -143,22 +150,36 @@ enum Stop {
     Unable(#[from] Error),
 }
 
+/// An audit ends with blocks that are not confirmed yet. If a cut has dropped any, the file goes back to its fallback.
+fn resume(federation: &Federation, progress: Option<&Path>) -> Result<(Auditor, Saved), Error> {
+    let opening = federation.opening_state()?;
+    let Some(path) = progress.filter(|path| path.exists()) else {
+        return Ok((Auditor::new(opening), Saved::default()));
+    };
+    let bytes = fs::read(path).map_err(|error| Error::file(path, error))?;
+    let (auditor, saved) = Auditor::resume(&bytes, &opening).map_err(|bad| match bad {
+        BadSnapshot::Rules(other) => other.into(),
+        _ => Error::file(path, NOT_PROGRESS),
+    })?;
+    let (term, position) = (auditor.state().term(), auditor.state().position());
+    if !federation.cuts.iter().any(|file| file.cut().term == term && file.cut().position < position) {
+        return Ok((auditor, saved));
+    }
+    // This must be on the disk, since an earlier release may have to take over from there.
+    if saved.fallback.is_empty() {
+        service::disk::set_aside(path)?;
+    } else {
+        Drafts::beside(path)?.write(&saved.fallback)?;
+    }
+    resume(federation, progress)
+}
+
 fn audit(
     federation: &Federation,
     progress: Option<&Path>,
     read: impl FnOnce(&mut Auditor) -> Result<(), Stop>,
 ) -> Result<Report, Error> {
-    let opening = federation.opening_state()?;
-    let mut auditor = match progress.filter(|path| path.exists()) {
-        Some(path) => {
-            let bytes = fs::read(path).map_err(|error| Error::file(path, error))?;
-            Auditor::resume(&bytes, &opening).map_err(|bad| match bad {
-                BadSnapshot::Rules(other) => other.into(),
-                _ => Error::file(path, NOT_PROGRESS),
-            })?
-        }
-        None => Auditor::new(opening),
-    };
+    let (mut auditor, saved) = resume(federation, progress)?;
     let continued_from = auditor.state().position();
     let (failure, handed_over) = match read(&mut auditor) {
         Ok(()) => (auditor.check_end().err(), Ok(())),
@@ -167,10 +188,12 @@ fn audit(
         Err(Stop::Unable(error @ Error::Rules(_))) => (auditor.recount().err(), Err(error)),
         Err(Stop::Unable(error)) => return Err(error),
     };
+    let is_last_confirmed = continued_from <= auditor.state().confirmed_by_reports();
+    let fallback = if is_last_confirmed { saved.last } else { saved.fallback };
     if failure.is_none() {
         // Position 0 may be under an earlier release's rules, which could not read our encoding.
         let progress = progress.filter(|_| auditor.state().position() > continued_from);
-        progress.map_or(Ok(()), |path| save(&auditor, auditor.testimony(), path))?;
+        progress.map_or(Ok(()), |path| save(&auditor, auditor.testimony(), &fallback, path))?;
         handed_over?;
     }
     let (state, sound, mispriced) = (auditor.state(), failure.is_none(), auditor.mispriced().clone());
@@ -187,17 +210,19 @@ fn audit(
         position: state.position(),
         confirmed_to: state.confirmed_by_reports(),
         may_be_old: false,
+        members_silent: false,
         epochs: EpochView::all(state),
         counts: auditor.counts(),
         books: state.books(),
         state: state.clone(),
         testimony: auditor.testimony().clone(),
         auditor: Arc::new(auditor),
+        fallback: fallback.into(),
     })
 }
 
-fn save(auditor: &Auditor, testimony: &Testimony, path: &Path) -> Result<(), Error> {
-    Drafts::beside(path)?.write(&auditor.save(testimony))
+fn save(auditor: &Auditor, testimony: &Testimony, fallback: &[u8], path: &Path) -> Result<(), Error> {
+    Drafts::beside(path)?.write(&auditor.save(testimony, fallback))
 }
 
 fn read_live(
@@ -213,6 +238,7 @@ fn read_live(
     let mut waiting: Option<(Height, Instant)> = None;
     loop {
         let Ok(first) = Handle::current().block_on(patiently(reader.next())) else {
+            reader.check_file()?;
             *may_be_old = Handle::current().block_on(federation.ends_at(auditor.state().position()));
             return if *may_be_old { Ok(()) } else { Err(Error::Unreachable.into()) };
         };

@@ -92,6 +92,13 @@ impl Verdict {
         if self.report.may_be_old {
             doubts.push(format!("whether the log goes on after position {}", self.report.position));
         }
+        if self.report.members_silent {
+            doubts.push(
+                "whether this is still the federation's log: too few members confirm it. They are down, or have left it by a \
+                 cut whose file is not beside the genesis file"
+                    .into(),
+            );
+        }
         let (Some(Reserves { spent_since, .. }), Some(Blocks { not_compared, .. })) =
             (&self.reserves, &self.blocks)
         else {
@@ -154,7 +161,12 @@ fn lack_of_cover(report: &Report, found: &Reserves, scope: Scope<'_>) -> Option<
                  log, or give --as-of the hash that it had then"
             }
             _ if report.may_be_old => {
-                ". They are stolen, or were spent by blocks that only silent replicas have"
+                ". They are stolen, or were spent by blocks that only silent replicas have, or after a cut whose file is not \
+                 beside the genesis file"
+            }
+            _ if report.members_silent => {
+                ". They are stolen, or were spent after a cut whose file is not beside the genesis file: too few members \
+                 confirm this log"
             }
             _ => "",
         };
@@ -195,6 +207,10 @@ fn frozen_beyond_the_reserve(Report { books, .. }: &Report) -> Option<String> {
 fn too_old(report: &Report, known: Tip, scope: Scope<'_>) -> Option<String> {
     let reached = followed_to(&report.state).0;
     let (source, advice) = match scope.is_export {
+        false if report.members_silent => (
+            "log",
+            "Its members have stopped settling blocks, or have left it by a cut: find out which, and audit again",
+        ),
         false => ("log", "Its members have stopped settling blocks: find out why, and audit again"),
         true => ("export", "Audit the live log, or a later export"),
     };

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -28,6 +29,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// A patient client's pauses add up to two minutes, in which a node can restart.
 const PAUSES_MS: [u64; 10] = [100, 400, 1_000, 2_000, 4_000, 8_000, 15_000, 30_000, 30_000, 30_000];
+/// It says that it waits once a call has failed for this long.
+const TELL_AFTER: Duration = Duration::from_secs(1);
 
 /// A handle on one Bitcoin node. Clones share a pool of kept-alive connections, and concurrent calls each take
 /// their own, so a long poll or a large transaction delays no other call. Only a [patient](Self::patient) one retries.
@@ -74,8 +77,8 @@ impl Client {
         Ok(Self { http, url, login, reached: None, timeout: DEFAULT_TIMEOUT })
     }
 
-    /// For a command, which has no next round: each call outlasts a node that is busy or restarts. A node that has
-    /// never been reached fails at once, since its address is more likely wrong.
+    /// For a command, which has no next round: each call outlasts a node that is busy or restarts, and says so on
+    /// the standard error. A node that has never been reached fails at once, since its address is more likely wrong.
     pub fn patient(url: &str) -> Result<Self, Error> {
         Ok(Self { reached: Some(Arc::default()), ..Self::new(url)? })
     }
@@ -126,6 +129,7 @@ impl Client {
 
     async fn exchange(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {
         let Some(reached) = &self.reached else { return self.exchange_once(request).await };
+        let (began, mut is_told) = (tokio::time::Instant::now(), false);
         for pause_ms in PAUSES_MS {
             let outcome = self.exchange_once(request).await;
             let refusal = outcome.as_ref().ok().filter(|body| body.len() < 1_024);
@@ -138,6 +142,15 @@ impl Client {
             });
             if !(may_pass && reached.load(Relaxed)) {
                 return outcome;
+            }
+            if let Some(error) = error.filter(|_| !is_told && began.elapsed() > TELL_AFTER) {
+                let why = error.to_string();
+                let words = format!(
+                    "waiting some minutes for the Bitcoin node at {}: {}",
+                    self.url,
+                    why.escape_debug()
+                );
+                is_told = writeln!(io::stderr(), "{words}").is_ok();
             }
             tokio::time::sleep(Duration::from_millis(pause_ms)).await;
         }

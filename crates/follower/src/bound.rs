@@ -28,6 +28,7 @@ use crate::{Error, Federation, census::Census};
 
 const GAUGE: &str = "node_disk_unbounded";
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A try can read a whole volume, so a failure is followed by a pause that is this many times as long.
 const PAUSES_PER_TRY: u32 = 4;
 
@@ -108,11 +109,27 @@ impl Alarm {
 impl Federation {
     /// Whether a finished volume is whole in an honest replica's archive, or else in this node's own.
     pub async fn is_archived(&self, volume: &Volume) -> Result<bool, Error> {
-        if Census::take(self, None).await.is_archived(volume.number) {
+        let is_at_replicas = async || Census::take(self, None).await.is_archived(volume.number);
+        if is_at_replicas().await {
             return Ok(true);
         }
-        let Some(path) = self.archived(volume) else { return Ok(false) };
-        self.secure(volume, &path).await.map(|()| true)
+        let is_here = async {
+            let Some(path) = self.look_up_archived(volume).await? else { return Ok(false) };
+            self.secure(volume, &path).await.map(|()| true)
+        };
+        // This node's archive may hang, while the replicas fill theirs.
+        let reaches_replicas = async {
+            loop {
+                sleep(ASK_AGAIN_AFTER).await;
+                if is_at_replicas().await {
+                    return Ok(true);
+                }
+            }
+        };
+        tokio::select! {
+            outcome = is_here => outcome,
+            outcome = reaches_replicas => outcome,
+        }
     }
 }
 

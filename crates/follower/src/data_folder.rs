@@ -39,8 +39,9 @@ impl Federation {
     /// Fails if the replicas say that they serve another federation. It does not wait for those that are down.
     pub async fn check_replicas(&self) -> Result<(), Error> {
         // Replicas say the same of a volume that they have pruned.
-        let needs_them = !self.has_archive() && self.cuts.is_empty() && self.starting_files()?.is_empty();
-        if needs_them && self.cluster().is_foreign().await {
+        let needs_them = self.cuts.is_empty() && self.starting_files()?.is_empty();
+        // The archive comes last, since its storage may hang.
+        if needs_them && self.cluster().is_foreign().await && !self.has_archive() {
             Err(Error::Foreign(self.genesis.id))
         } else {
             Ok(())

@@ -27,6 +27,8 @@ pub enum Error {
     Unconfirmed(Doubt),
     #[error("the bulletin does not answer, or its log stands still")]
     Unreachable,
+    #[error("{0}")]
+    Lacks(String),
     #[error(
         "cannot tell whether this is the present: that takes the word of {needed} replicas that vote, and {reached} gave it"
     )]

@@ -1,8 +1,8 @@
 //! Work on files that snapshots, archives, cuts and releases have in common.
 
-use std::{fs, io, os::unix::fs::MetadataExt, path::Path, str::FromStr};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, str::FromStr, thread};
 
-use tokio::task::spawn_blocking;
+use tokio::{sync::oneshot, task::spawn_blocking};
 
 use crate::Error;
 
@@ -10,6 +10,15 @@ pub(crate) async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Error> + Send + 'static,
 ) -> Result<T, Error> {
     spawn_blocking(work).await.unwrap_or(Err(Error::Stopped))
+}
+
+/// The same for work on the archive, whose storage may hang. It holds up neither a runtime's threads nor its end.
+pub(crate) async fn apart<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let (done, outcome) = oneshot::channel();
+    thread::Builder::new().name("archive".into()).spawn(move || done.send(work()).is_ok())?;
+    outcome.await.unwrap_or(Err(Error::Stopped))
 }
 
 /// A file's device and inode, and when it last changed.

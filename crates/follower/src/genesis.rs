@@ -32,6 +32,8 @@ pub struct Federation {
     pub recovery: Option<Recovery>,
     /// The volumes of its log that are known so far, by number. Clones share them.
     pub(crate) volumes: watch::Sender<Vec<Arc<Volume>>>,
+    /// See [`Self::lack`]. Clones share it.
+    pub(crate) lack: watch::Sender<String>,
     pub(crate) mirrors: BTreeSet<String>,
     /// Where this node must use other addresses than a card lists.
     pub(crate) client_addresses: Moved,
@@ -57,6 +59,7 @@ impl Federation {
             volumes: watch::Sender::new(vec![Arc::new(Volume::first(&genesis))]),
             genesis: Arc::new(genesis),
             recovery: None,
+            lack: watch::Sender::default(),
             mirrors: read_mirrors(&service::config::resolve(path, MIRRORS))?,
             client_addresses: Moved::default(),
             peer_addresses: Moved::default(),

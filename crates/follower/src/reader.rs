@@ -1,15 +1,23 @@
 //! The log's blocks by position, across volumes.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use bulletin::{AtFork, Block, Fork, Hash, Record};
 use federation::{Position, State, Volume};
-use tokio::{runtime::Handle, sync::watch};
+use tokio::{
+    runtime::Handle,
+    sync::watch,
+    task::{JoinSet, yield_now},
+};
 
-use crate::{Error, Federation, archive::Archived, snapshots::Snapshot};
+use crate::{Error, Federation, filed::Filed, lack::keep_telling, snapshots::Snapshot};
 
 /// Reads one volume at a time. It cannot tell where one ends, so its caller must say after each block, with
 /// [`Self::turn_to`], which volume its state is in.
+///
+/// It reads the volume's file while that delivers, and otherwise takes each block from whichever has it first, the replicas or the
+/// file. It changes between them only after a certificate, and always waits a moment then. So the blocks that a caller gets
+/// without a wait either all have records, or none has.
 pub struct Reader {
     federation: Federation,
     volume: Arc<Volume>,
@@ -17,11 +25,24 @@ pub struct Reader {
     position: Position,
     hash: Hash,
     blocks: bulletin::Reader,
-    /// It takes the place of `blocks`, if the archive has this volume.
-    archived: Option<Archived>,
+    /// Whether the file has given blocks that `blocks` has yet to pass.
+    blocks_lag: bool,
+    file: Filed,
+    source: Source,
+    /// Says when neither has the volume.
+    telling: JoinSet<Infallible>,
     sight: watch::Sender<Sight>,
     manner: Manner,
     runtime: Handle,
+}
+
+/// Where a [`Reader`] looks first for its next block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    File,
+    Replicas,
+    /// Their last record had no certificate, and one that covers it has arrived.
+    ReplicasAlone,
 }
 
 /// How a [`Reader`] treats its sources.
@@ -62,6 +83,11 @@ impl Sight {
         self.current.stalled_for()
     }
 
+    /// While no block comes: how many replicas say that they do not have the volume.
+    pub fn disowners(&self) -> usize {
+        self.stalled_for().map_or(0, |_| self.current.disowners().len())
+    }
+
     /// A fork, by position, and the place of a replica on its other branch.
     pub fn fork(&self) -> Option<(Fork, usize)> {
         self.current.fork().map(|(fork, rival)| (Fork { height: self.base.0 + fork.height, ..fork }, rival))
@@ -100,14 +126,19 @@ impl Reader {
         let sight =
             watch::Sender::new(Sight { base: volume.base, cut, current: blocks.progress(), previous: None });
         let (federation, runtime) = (federation.clone(), Handle::current());
-        let archived = federation.read_archived(&volume, after.0, Some(after.1));
+        let file = Filed::open(&federation, &volume, (after.0, Some(after.1)), manner.stays);
+        let telling =
+            JoinSet::from_iter([keep_telling(&federation, &volume, sight.subscribe(), file.problem())]);
         Self {
+            telling,
             federation,
             volume,
             position: after.0,
             hash: after.1,
             blocks,
-            archived,
+            blocks_lag: false,
+            file,
+            source: Source::File,
             sight,
             manner,
             runtime,
@@ -122,10 +153,22 @@ impl Reader {
 
     /// Goes on after this block instead, and tries the `favoured` replica first.
     pub(crate) fn go_to(&mut self, Snapshot { state, hash }: &Snapshot, favoured: Option<usize>) {
-        let _inside = self.runtime.enter();
         (self.volume, self.position, self.hash) = (Arc::clone(state.volume()), state.position(), *hash);
-        self.blocks = open(&self.federation, &self.volume, (self.position, *hash), self.manner, favoured);
-        self.archived = self.federation.read_archived(&self.volume, self.position, Some(*hash));
+        self.open_file();
+        self.open_replicas(favoured);
+    }
+
+    fn open_file(&mut self) {
+        let (_inside, after) = (self.runtime.enter(), (self.position, Some(self.hash)));
+        self.file = Filed::open(&self.federation, &self.volume, after, self.manner.stays);
+        (self.source, self.blocks_lag) = (Source::File, false);
+        let tell = keep_telling(&self.federation, &self.volume, self.sight(), self.file.problem());
+        self.telling = JoinSet::from_iter([tell]);
+    }
+
+    fn open_replicas(&mut self, favoured: Option<usize>) {
+        let _inside = self.runtime.enter();
+        self.blocks = open(&self.federation, &self.volume, (self.position, self.hash), self.manner, favoured);
         self.sight.send_modify(|sight| {
             (sight.base, sight.current, sight.previous) = (self.volume.base, self.blocks.progress(), None);
         });
@@ -157,20 +200,44 @@ impl Reader {
             (self.position, self.hash) = (Position(block.height), block.hash);
             return Ok((block, None));
         }
-        let base = self.volume.base.0;
-        let (block, record) = match &mut self.archived {
-            Some(archived) => (archived.next().await?, None),
-            None => {
-                let record = self
-                    .blocks
-                    .next_record()
-                    .await
-                    .map_err(|fork| Fork { height: base + fork.height, ..fork })?;
-                (record.to_block(), Some(record))
-            }
-        };
-        (self.position, self.hash) = (Position(base + block.height), block.hash);
+        let (block, record) = self.next_in_volume().await?;
+        (self.position, self.hash) = (self.volume.base + block.height, block.hash);
+        self.file.pass(self.position, self.hash);
         Ok((Block { height: self.position.0, ..block }, record))
+    }
+
+    async fn next_in_volume(&mut self) -> Result<(Block, Option<Record>), Error> {
+        loop {
+            if self.source == Source::File {
+                if let Some(block) = self.file.next().await? {
+                    self.blocks_lag = true;
+                    return Ok((block, None));
+                }
+                self.source = Source::Replicas;
+                // A caller that only reads ahead stops here, and may yet find that the volume has ended with its file.
+                yield_now().await;
+            }
+            self.file.check_is_a_copy()?;
+            if std::mem::take(&mut self.blocks_lag) {
+                self.open_replicas(None);
+            }
+            tokio::select! {
+                biased;
+                more = self.file.has_more(), if self.source == Source::Replicas => more?,
+                record = self.blocks.next_record() => {
+                    let record = record.map_err(|fork| Fork { height: self.volume.base.0 + fork.height, ..fork })?;
+                    self.source = if record.certified().is_some() { Source::Replicas } else { Source::ReplicasAlone };
+                    return Ok((record.to_block(), Some(record)));
+                }
+            }
+            self.source = Source::File;
+            yield_now().await;
+        }
+    }
+
+    /// Fails if this volume has a file that gives no more. It is for a caller that has waited in vain for the next block.
+    pub fn check_file(&self) -> Result<(), Error> {
+        self.file.fault().map_or(Ok(()), Err)
     }
 
     /// Goes on in this volume, and says whether it is a new one. If so, any blocks that the caller has read ahead are void.
@@ -180,10 +247,10 @@ impl Reader {
         }
         tracing::info!(volume = volume.number, base = %volume.base, "the log goes on in a new volume");
         self.federation.learn(volume);
+        (self.volume, self.position, self.hash) = (Arc::clone(volume), volume.base, volume.parent.0);
+        self.open_file();
         let _inside = self.runtime.enter();
         self.blocks = open(&self.federation, volume, (volume.base, volume.parent.0), self.manner, None);
-        self.archived = self.federation.read_archived(volume, volume.base, None);
-        (self.volume, self.position, self.hash) = (Arc::clone(volume), volume.base, volume.parent.0);
         self.sight.send_modify(|sight| {
             sight.base = volume.base;
             let previous = std::mem::replace(&mut sight.current, self.blocks.progress());

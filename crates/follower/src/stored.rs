@@ -16,13 +16,18 @@ use crate::{Error, Federation, anchor::Anchor};
 impl Federation {
     /// An export of this volume that begins at this height or earlier. A cut's comes first, since it may have dropped the archive's.
     pub fn stored(&self, volume: &Volume, from: u64) -> Option<Part> {
-        let in_a_cut = self.cuts.iter().find_map(|file| file.part(&volume.namespace.0, from)).cloned();
+        let in_a_cut = self.in_a_cut(volume, from);
         in_a_cut.or_else(|| Some(self.archive_path(volume)).filter(|path| path.exists()).map(Part::whole))
+    }
+
+    /// The same, in the cuts' files alone. It touches no disk.
+    pub fn in_a_cut(&self, volume: &Volume, from: u64) -> Option<Part> {
+        self.cuts.iter().find_map(|file| file.part(&volume.namespace.0, from)).cloned()
     }
 
     /// Where in this file the volume is.
     pub(crate) fn part_in(&self, volume: &Volume, path: &Path) -> Part {
-        self.stored(volume, 1).filter(|part| part.path == path).unwrap_or_else(|| Part::whole(path))
+        self.in_a_cut(volume, 1).filter(|part| part.path == path).unwrap_or_else(|| Part::whole(path))
     }
 
     /// The file that has the volume's blocks after this position, and those blocks. The hash there is checked, unless it is `None` or

@@ -3,13 +3,13 @@
 //! Only a state can say what the next volume is, so a process knows as many as its [`Reader`](crate::Reader)s have reached.
 //! They share that through the [`Federation`], for its writers and its replica to follow.
 
-use std::{num::NonZeroU32, sync::Arc, time::Duration};
+use std::{num::NonZeroU32, pin::pin, sync::Arc, time::Duration};
 
 use bulletin::{Cluster, Hash, ReplicaInfo};
 use federation::{Position, Volume, genesis::Replica};
 use tokio::time::sleep;
 
-use crate::{Error, Federation, moved::Moved};
+use crate::{Error, Federation, filed::Filed, moved::Moved};
 
 /// A volume that shows no life for this long may have ended.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
@@ -111,11 +111,20 @@ impl Federation {
         if let Some(cut) = self.cut_of(volume).filter(|cut| cut.cut().position < position) {
             return Ok(cut.anchor(&self.genesis.id).hash);
         }
-        let before = position.0.checked_sub(1).map(Position);
-        if let Some(mut archived) = before.and_then(|before| self.read_archived(volume, before, None)) {
-            return Ok(archived.next().await?.hash);
+        let mut served = pin!(bulletin::block_at(self.cluster_of(volume), position.since(volume.base)));
+        let Some(before) = position.0.checked_sub(1).map(Position) else { return Ok(served.await?.hash) };
+        let mut file = Filed::open(self, volume, (before, None), false);
+        loop {
+            if let Some(block) = file.next().await? {
+                return Ok(block.hash);
+            }
+            file.check_is_a_copy()?;
+            tokio::select! {
+                biased;
+                more = file.has_more() => more?,
+                block = &mut served => return Ok(block?.hash),
+            }
         }
-        Ok(bulletin::block_at(self.cluster_of(volume), position.since(volume.base)).await?.hash)
     }
 
     /// About how far the log goes now, which [may fall short](crate::Follower::reach_present). If the newest known volume has ended, this takes a replay to find the current one.

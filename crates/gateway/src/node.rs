@@ -6,7 +6,10 @@ use federation::Position;
 use follower::{Follower, Options};
 use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
-use tokio::sync::{Semaphore, watch};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, watch},
+};
 
 use crate::{
     Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, present::Present,
@@ -16,6 +19,8 @@ use crate::{
 
 const MAX_EVENT_STREAMS: usize = 512;
 const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
+/// A start that takes longer may be waiting for blocks that nobody has, so calls are then turned away.
+const CALLS_WAIT_FOR_THE_START: Duration = Duration::from_secs(5);
 const READINESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs the gateway that this file configures, until SIGINT or SIGTERM.
@@ -23,13 +28,13 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(20);
 /// When the index fails, it calls `start_anew`, from any thread. That should replace the process with a new one, whose start
 /// mends the index. If it returns, the gateway ends.
 pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
-    let shutdown = service::shutdown();
+    let mut shutdown = Box::pin(service::shutdown());
     let config: Config = service::config::load(file)?;
     let federation = config.follower.load(file)?;
     let data = DataDir::lock(service::config::resolve(file, &config.data_dir))?;
     federation.claim(data.path()).await?;
     let listener = service::bind(config.listen)?;
-    let probes = Probes::install();
+    let probes = Probes::install().also_saying(federation.lack());
     gauges::describe();
 
     let mut index = Index::open(data.path())?.on_failure(start_anew);
@@ -39,7 +44,23 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
     let bookmark = federation.bookmarks()?.first().filter(|_| is_new).map(|newest| newest.position);
     let no_later_than = Some(bookmark.unwrap_or(index.position()));
     let options = Options { data_dir: Some(data.path().into()), no_later_than, ..Options::default() };
-    let follower = Follower::start(&federation, options).await?;
+    let limits = Limits {
+        connections: config.max_connections.get(),
+        idle: Duration::from_millis(config.idle_timeout_ms),
+        buffer_bytes: CONNECTION_BUFFER_BYTES,
+    };
+    let listener = listener.into_std()?;
+    let stand_in = TcpListener::from_std(listener.try_clone()?)?;
+    let turn_away = async {
+        tokio::time::sleep(CALLS_WAIT_FOR_THE_START).await;
+        service::http::serve(stand_in, http::starting_router(&probes), limits).await
+    };
+    let follower = tokio::select! {
+        follower = Follower::start(&federation, options) => follower?,
+        never = turn_away => match never {},
+        () = &mut shutdown => return Ok(()),
+    };
+    let listener = TcpListener::from_std(listener)?;
     if is_new {
         index.begin_after(&follower.state())?;
     }
@@ -71,11 +92,6 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
     };
     let _pruning = config.disk_limit_mb.map(prune).transpose()?;
 
-    let limits = Limits {
-        connections: config.max_connections.get(),
-        idle: Duration::from_millis(config.idle_timeout_ms),
-        buffer_bytes: CONNECTION_BUFFER_BYTES,
-    };
     let indexer = Indexer { gateway: Arc::clone(&gateway), index }.spawn(follower, shutdown);
     tokio::select! {
         stopped = indexer => stopped.expect("a panic ends the process"),

@@ -33,6 +33,8 @@ pub(super) struct Inventory(watch::Sender<Look>);
 #[derive(Default)]
 struct Look {
     at: Option<Instant>,
+    /// Those that have a file, sound or not.
+    seen: Runs,
     sound: Runs,
     faults: BTreeMap<u64, String>,
 }
@@ -59,9 +61,18 @@ type Readings = BTreeMap<u64, Reading>;
 impl Inventory {
     /// The volumes whose files are sound.
     pub fn sound(&self) -> Runs {
+        self.if_fresh(|look| &look.sound)
+    }
+
+    /// Those that have a file, sound or not. Only this module's thread looks, so that storage which hangs stops nothing else.
+    pub fn seen(&self) -> Runs {
+        self.if_fresh(|look| &look.seen)
+    }
+
+    fn if_fresh(&self, part: fn(&Look) -> &Runs) -> Runs {
         let look = self.0.borrow();
         let is_fresh = look.at.is_some_and(|at| at.elapsed() < LOOK_HOLDS_FOR);
-        if is_fresh { look.sound.clone() } else { Runs::default() }
+        if is_fresh { part(&look).clone() } else { Runs::default() }
     }
 
     /// What is wrong with the first bad file from this volume on.
@@ -69,10 +80,10 @@ impl Inventory {
         self.0.borrow().faults.range(volume..).next().map(|(_, fault)| fault.clone())
     }
 
-    /// Gives a test of whether other files have become sound since it was last made.
+    /// Gives a test of whether files have come, gone or become sound since it was last made.
     pub fn changes(&self) -> impl FnMut() -> bool {
-        let mut looks = self.0.subscribe();
-        move || looks.borrow_and_update().has_changed()
+        let mut last = (self.seen(), self.sound());
+        move || std::mem::replace(&mut last, (self.seen(), self.sound())) != last
     }
 
     /// It blocks, so it needs a thread of its own.
@@ -110,6 +121,7 @@ impl Inventory {
         let (mut look, mut due) = (Look { at: Some(Instant::now()), ..Look::default() }, None);
         for volume in federation.volumes() {
             let Some((path, subject)) = find(federation, &volume) else { continue };
+            look.seen.push(volume.number);
             let reading = readings.get(&volume.number).filter(|reading| reading.of == subject);
             match reading.map(|reading| &reading.outcome) {
                 Some(Ok(())) => look.sound.push(volume.number),
@@ -120,7 +132,7 @@ impl Inventory {
                 due = Some((Volume::clone(&volume), path, subject));
             }
         }
-        self.0.send_if_modified(|last| std::mem::replace(last, look).sound != last.sound);
+        self.0.send_replace(look);
         due
     }
 }

@@ -29,6 +29,7 @@ use federation::{Position, RULES, State};
 use follower::{
     Federation, Follower, Moved, Options,
     bound::{self, Limit},
+    census::Runs,
     snapshots,
 };
 use keys::KeyFile;
@@ -159,7 +160,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let data = Arc::new(DataDir::lock(resolve(file, &config.data_dir))?);
     federation.claim(data.path()).await?;
     let federation = volumes::adopt_cuts(&federation, data.path(), &config.engine(data.path()))?;
-    let probes = Probes::install();
+    let probes = Probes::install().also_saying(federation.lack());
     let routes = probes.router().merge(snapshots::router(snapshots::Store::open(data.path(), None)?));
     let serving = http::serve(service::bind(config.metrics)?, routes, http::Limits::METRICS);
 
@@ -175,7 +176,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let current = federation.volume().number;
     let from_files =
         if config.disk_limit_mb.is_some() { current.saturating_sub(1)..=current } else { 0..=u64::MAX };
-    let kept = watch::Sender::new(volumes::list(&federation, data.path(), &from_files));
+    let kept = watch::Sender::new(volumes::list(&federation, data.path(), &from_files, &Runs::default()));
     let (stock, excused) = (Arc::new(Stock::new(kept.subscribe())), watch::Sender::new(BTreeSet::new()));
     let hook = Hook { state: states.subscribe(), known: known_addresses, stock: Arc::clone(&stock) };
     let engine = bulletin::Config { ran_for: succession::ran_for(), ..config.engine(data.path()) };

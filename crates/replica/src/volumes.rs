@@ -6,8 +6,9 @@
 
 use std::{convert::Infallible, fs, io, ops::RangeInclusive, path::Path, sync::Arc, time::Duration};
 
+use bulletin::export::Part;
 use federation::{Position, Volume};
-use follower::{Error, Federation, cut::adopt::Folder};
+use follower::{Error, Federation, census::Runs, cut::adopt::Folder};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
@@ -118,13 +119,15 @@ pub(super) fn list(
     federation: &Federation,
     data_dir: &Path,
     from_files: &RangeInclusive<u64>,
+    in_archive: &Runs,
 ) -> Vec<bulletin::Volume> {
     let known = federation.volumes();
     let describe = |volume: &Arc<Volume>| {
         let (last, last_hash) = federation.ordered_end(volume).unzip();
         let is_copied = from_files.contains(&volume.number)
             || federation.cut_of(volume).is_some() && volume.number + 2 == known.len() as u64;
-        let export = last.filter(|_| is_copied).and_then(|_| federation.stored(volume, 1));
+        let file = in_archive.contains(volume.number).then(|| Part::whole(federation.archive_path(volume)));
+        let export = last.filter(|_| is_copied).and_then(|_| federation.in_a_cut(volume, 1).or(file));
         bulletin::Volume {
             number: volume.number,
             cluster: federation.cluster_of(volume),
@@ -148,7 +151,7 @@ pub(super) async fn keep_current(
     loop {
         let (newest, first) = (federation.volume(), first_kept(data_dir));
         let mut new_files = inventory.changes();
-        let publish = || kept.send_replace(list(federation, data_dir, from_files));
+        let publish = || kept.send_replace(list(federation, data_dir, from_files, &inventory.seen()));
         publish();
         let (path, text) = (data_dir.join(FILE), encode_list(&federation.volumes()));
         let save = move || service::write_atomically(&path, text);

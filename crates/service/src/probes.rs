@@ -14,7 +14,7 @@ use axum::http::{StatusCode, header};
 use axum::routing::get;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use metrics_process::Collector;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, sync::watch};
 
 use crate::http;
 
@@ -62,13 +62,19 @@ fn measure_process() {
 pub struct Probes {
     ready: Arc<AtomicBool>,
     why_not: Arc<Mutex<String>>,
+    more: watch::Receiver<String>,
 }
 
 impl Probes {
     /// Starts recording metrics, if this process does not yet. The node starts as not ready.
     pub fn install() -> Self {
         LazyLock::force(&RECORDER);
-        Self { ready: Arc::default(), why_not: Arc::default() }
+        Self { ready: Arc::default(), why_not: Arc::default(), more: watch::channel(String::new()).1 }
+    }
+
+    /// Has `/readyz` add these whole lines to what [`Self::explain`] sets.
+    pub fn also_saying(self, more: watch::Receiver<String>) -> Self {
+        Self { more, ..self }
     }
 
     /// Sets whether `/readyz` answers 200 or 503.
@@ -101,7 +107,10 @@ impl Probes {
             let why_not = probes.why_not.lock().unwrap_or_else(PoisonError::into_inner);
             match probes.is_ready() {
                 true => (StatusCode::OK, "ready\n".to_owned()),
-                false => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready\n{why_not}")),
+                false => (
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    format!("not ready\n{why_not}{}", *probes.more.borrow()),
+                ),
             }
         };
         let metrics = move || async move {

@@ -1,7 +1,8 @@
 //! Copying a finished volume from a file, for when no replica that had it is left.
 
-use std::{convert::Infallible, thread};
+use std::{convert::Infallible, pin::pin, thread};
 
+use futures::future::{Either, select};
 use tokio::sync::mpsc;
 
 use super::node::Node;
@@ -33,18 +34,21 @@ pub(super) async fn copy_later_ones(node: &Node, mut tried: Option<Part>) -> Res
     }
 }
 
-/// Extends the log as far as the export does. It fails if the log is of another branch.
+/// Extends the log as far as the export does, or until the application withdraws that, as it does when the storage hangs.
+/// It fails if the log is of another branch.
 pub(super) async fn copy(node: &Node) -> Result<(), crate::Fork> {
     let is_whole = node.has_reached_the_end();
     let Some(part) = node.volume.borrow().local.export.clone().filter(|_| !is_whole) else { return Ok(()) };
     let (cluster, height) = (node.cluster.clone(), node.log.height());
+    let (mut volume, offered) = (node.volume.subscribe(), Some(part.clone()));
+    let mut withdrawn = pin!(async { drop(volume.wait_for(|it| it.local.export != offered).await) });
     let (sender, mut records) = mpsc::channel(QUEUED_RECORDS);
     thread::spawn(move || {
         let mut blocks = Blocks::new(&cluster, part.open().ok()?).ok()?;
         blocks.pass_over(height).ok()?;
         blocks.records().try_for_each(|record| sender.blocking_send(record).ok())
     });
-    while let Some(record) = records.recv().await {
+    while let Either::Left((Some(record), _)) = select(pin!(records.recv()), &mut withdrawn).await {
         node.log.room().await;
         node.accept(&record)?;
     }

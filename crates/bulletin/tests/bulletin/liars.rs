@@ -10,7 +10,7 @@ use std::{
 };
 
 use bulletin::{Cluster, Preset, Reader, Sighting, Timing, Writer};
-use tokio::{net::TcpStream, time::sleep};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::sleep};
 
 use crate::{
     frames::{
@@ -175,6 +175,36 @@ async fn a_false_head_does_not_keep_a_reader_from_catching_up() {
         eventually("a block", reader.next()).await.unwrap();
     }
     assert!(reader.progress().head() < 1 << 32);
+}
+
+/// Each copy has rotted in another block, and its first blocks arrive together.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_pieces_the_log_together_from_copies_that_are_all_damaged() {
+    const BLOCKS: u64 = 40;
+    let net = Testnet::started(4);
+    let (log, mut cluster) = (read(net.cluster.clone(), BLOCKS).await, net.cluster.clone());
+    for (replica, rotten) in cluster.replicas.iter_mut().zip([8, 16, 24, 32]) {
+        let address = replica.client_address.clone();
+        let serve = move |client: TcpStream, address: String| async move {
+            let (mut requests, mut to_client) = client.into_split();
+            let (mut responses, mut to_replica) = TcpStream::connect(address).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_replica).await });
+            let mut held = Vec::new();
+            loop {
+                let mut frame = frames::receive(&mut responses).await?;
+                let height = (frame[0] == RECORD).then(|| frames::u64_at(&frame, 1));
+                if height == Some(rotten) {
+                    frame[16] ^= 1;
+                }
+                frames::send(&mut held, &frame).await?;
+                if height.is_none_or(|it| it >= BLOCKS) {
+                    to_client.write_all(&std::mem::take(&mut held)).await?;
+                }
+            }
+        };
+        replica.client_address = relay::listen(move |client| serve(client, address.clone()));
+    }
+    assert_eq!(read(cluster, BLOCKS).await, log);
 }
 
 /// Else the lies above would fail on their signature, and test nothing.

@@ -6,6 +6,7 @@
 
 use std::{
     convert::Infallible,
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
@@ -26,6 +27,8 @@ const ASK_IF_ARCHIVED: Backoff = Backoff { first: Duration::from_secs(1), longes
 const MAX_VOLUMES: usize = 4;
 /// A snapshot is due at each volume's end, and is written in the background.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
+/// New records wait no longer for an archive, whose storage may hang.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// Shared by the writer of new records and the task that drops old ones.
@@ -58,7 +61,7 @@ impl Records {
 pub(crate) async fn drop_archived(federation: Federation, records: Records, snapshots: Store) -> Infallible {
     let (alarm, mut pause) = (Alarm::default(), ASK_IF_ARCHIVED.first);
     loop {
-        let outcome = drop_old(&federation, &records, &snapshots).await;
+        let outcome = drop_old(&federation, &records, &snapshots, &alarm).await;
         records.room.is_stuck.store(outcome != Ok(true), Relaxed);
         alarm.follow(&outcome);
         pause = if outcome.is_ok() { ASK_IF_ARCHIVED.first } else { ASK_IF_ARCHIVED.longest.min(2 * pause) };
@@ -67,12 +70,28 @@ pub(crate) async fn drop_archived(federation: Federation, records: Records, snap
 }
 
 /// Says whether it has dropped all. A signer that replays its own records has yet to learn of their volumes.
-async fn drop_old(federation: &Federation, records: &Records, snapshots: &Store) -> Result<bool, String> {
+async fn drop_old(
+    federation: &Federation,
+    records: &Records,
+    snapshots: &Store,
+    alarm: &Alarm,
+) -> Result<bool, String> {
     let failed = |error: Error| error.to_string();
     for number in records.old_volumes().map_err(failed)? {
         let volumes = federation.volumes();
         let Some([volume, next, ..]) = volumes.get(number as usize..) else { return Ok(false) };
-        if !federation.is_archived(volume).await.map_err(failed)? {
+        let mut answer = pin!(federation.is_archived(volume));
+        let is_archived = match timeout(ARCHIVE_TIMEOUT, &mut answer).await {
+            Ok(is_archived) => is_archived,
+            Err(_) => {
+                records.room.is_stuck.store(true, Relaxed);
+                alarm.follow::<()>(&Err(format!(
+                    "volume {number} is not archived, unless in this signer's archive, which is slow"
+                )));
+                answer.await
+            }
+        };
+        if !is_archived.map_err(failed)? {
             return Err(format!("volume {number} is not archived"));
         }
         if !has_a_snapshot(snapshots, next.base).await.map_err(failed)? {

@@ -20,6 +20,8 @@ const PIECE_BLOCKS: u64 = 4_096;
 /// A piece is written this much at a time.
 const WRITE_BYTES: usize = 256 << 10;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(20);
+/// An archive that takes longer to say whether it has a file counts as lacking it.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Between tries to fetch what no replica has delivered. Its volume may have been pruned.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 /// All records are read this often, to find rot before a cut needs them.
@@ -62,9 +64,11 @@ async fn tend(
     let first_kept = newest.number.saturating_sub(1);
     let volumes = federation.volumes();
     // What came before these rules, or lies in the operator's archive, is kept there.
-    let is_kept = |volume: &&Volume| volume.rules == RULES && federation.archived(volume).is_none();
-    let kept = volumes[first_kept as usize..=newest.number as usize].iter().rev().map(|it| &**it);
-    let kept = Vec::from_iter(kept.filter(is_kept));
+    let mut kept = Vec::new();
+    for volume in volumes[first_kept as usize..=newest.number as usize].iter().rev() {
+        let found = timeout(ARCHIVE_TIMEOUT, federation.look_up_archived(volume)).await;
+        kept.extend((volume.rules == RULES && !matches!(found, Ok(Ok(Some(_))))).then_some(&**volume));
+    }
     // A cut needs the gaps filled, and the search for rot is slow. A gap that ends in rot is filled after it.
     for volume in &kept {
         let _tried_again_below = fill_gaps(federation, records, volume).await;

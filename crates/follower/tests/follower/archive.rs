@@ -40,9 +40,7 @@ async fn a_replica_prunes_only_what_the_archive_holds_whole() {
         assert!(matches!(site.prune("b1").await, Err(Error::File { file: named, .. }) if named == *file));
         assert!(log.exists());
         let mut reader = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
-        assert!(
-            matches!(until(&mut reader, |_| false).await, Err(Error::File { file: named, .. }) if named == *file)
-        );
+        until(&mut reader, |it| it.state.volume().number == 1).await.expect("the replica has the volume");
     }
     fs::write(file, whole).unwrap();
     // No client keeps the files open by staying connected.
@@ -81,12 +79,62 @@ async fn stopped_after_a_volume() -> Site {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it waits beside the file")]
-async fn known_bug_434_a_waiting_reader_takes_a_volume_that_has_reached_its_archive() {
+async fn a_waiting_reader_takes_a_volume_that_has_reached_its_archive() {
     let site = stopped_after_a_volume().await;
     let mut reader = follower::Reader::new(&site.afresh());
+    assert!(timeout(Duration::from_secs(1), reader.next()).await.is_err());
     fs::rename(site.path("elsewhere"), site.path("archive")).unwrap();
-    timeout(Duration::from_secs(10), reader.next()).await.expect("it waits beside the file").unwrap();
+    patiently(reader.next()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_names_a_damaged_last_copy_and_goes_on_once_that_is_replaced() {
+    let site = stopped_after_a_volume().await;
+    let (sound, file) = (site.path("elsewhere/volume-00000.log"), site.path("archive/volume-00000.log"));
+    let whole = fs::read(&sound).unwrap();
+    fs::create_dir_all(site.path("archive")).unwrap();
+    fs::write(&file, &whole[..whole.len() / 2]).unwrap();
+    let (mut reader, mut last) = (follower::Reader::new(&site.afresh()), 0);
+    patiently(async {
+        while !reader.check_file().is_err_and(|it| it.to_string().contains("cut short")) {
+            if let Ok(block) = timeout(Duration::from_millis(100), reader.next()).await {
+                last = block.unwrap().height;
+            }
+        }
+    })
+    .await;
+    assert!(matches!(reader.check_file(), Err(Error::File { file: named, .. }) if named == file));
+    fs::rename(sound, file).unwrap();
+    assert_eq!(patiently(reader.next()).await.unwrap().height, last + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_replicas_serve_what_a_damaged_or_hanging_archive_does_not() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let end = site.end_volume().await.position();
+    let [file] = &site.afresh().archive(0).await.unwrap()[..] else { panic!("one volume has ended") };
+    let whole = fs::read(file).unwrap();
+    fs::write(file, &whole[..whole.len() / 2]).unwrap();
+    let options = Options { anchored: true, ..site.node("signer") };
+    let mut signer = patiently(Follower::start(&site.afresh(), options)).await.unwrap();
+    let update = until(&mut signer, |it| it.may_sign && it.state.position() > end).await.unwrap();
+    drop(signer);
+    site.await_silence("signer");
+    site.assert_true(&update.state).await;
+
+    // Whoever opens a pipe waits for its writer.
+    fs::remove_file(file).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(file).status().unwrap().success());
+    let mut reader = follower::Reader::new(&site.afresh());
+    for height in 1..=end.0 {
+        assert_eq!(patiently(reader.next()).await.unwrap().height, height);
+    }
+    let first = site.federation.volumes().remove(0);
+    assert!(timeout(Duration::from_secs(1), site.federation.is_archived(&first)).await.is_err());
+    let _writer = fs::File::options().read(true).write(true).open(file).unwrap();
+    fs::remove_file(file).unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -149,11 +197,19 @@ async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
     patiently(async { while bookmark().await.is_none_or(|it| it.position < end) {} }).await;
     assert!(rejoins(signer("by a bookmark")).await >= end);
     // Nothing shows that the bookmark lies on the branch that this one has signed for.
-    assert!(timeout(Duration::from_secs(2), start(signer("late"))).await.is_err());
+    let waiting = site.afresh();
+    let (mut lack, mut late) = (waiting.lack(), Box::pin(Follower::start(&waiting, signer("late"))));
+    tokio::select! {
+        _ = &mut late => panic!("it has started"),
+        _ = patiently(lack.wait_for(|it| it.contains("volume-00000.log is missing"))) => {}
+    }
 
     // The anchor's own volume is enough.
     fs::create_dir(site.path("archive")).unwrap();
     fs::copy(site.path("elsewhere/volume-00000.log"), site.path("archive/volume-00000.log")).unwrap();
+    drop(patiently(late).await.unwrap());
+    site.await_silence("late");
+    eventually(|| lack.borrow().is_empty()).await;
     assert!(rejoins(signer("late")).await >= end);
     assert!(matches!(patiently(start(forked)).await, Err(Error::Fork(fork)) if fork.ours == [9; 32]));
 }

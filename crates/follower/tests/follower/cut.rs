@@ -92,6 +92,31 @@ async fn nothing_of_a_dropped_branch_is_kept_or_applied_although_it_has_opened_a
     site.assert_true(&later.state).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_audit_whose_end_a_cut_has_dropped_goes_on_from_a_confirmed_one_or_from_genesis() {
+    let site = Site::new();
+    let replica = site.start_replica();
+    site.make_key(&site.founder).await;
+    let audit = async |name| audit::live(&site.afresh(), Some(&site.path(name))).await.unwrap();
+    let first = audit("regular").await;
+    let attested = site.state_at(first.position).await;
+    let said = site.say(&site.founder.identity, Statement::Report(report(&attested))).await;
+    site.record("signer", said).await;
+    let (file, last_kept) = site.write_cut("signer");
+    site.state_at(last_kept.position + 3).await;
+    for name in ["regular", "only"] {
+        assert!(audit(name).await.position > last_kept.position);
+    }
+    stop(&replica, &site.federation.genesis.charter.replicas[0]).await;
+    cut::install(&site.afresh(), &file).unwrap();
+    site.start_replica();
+    site.start_member("signer", &site.founder).await;
+    for (name, from) in [("regular", first.position), ("only", Position(0))] {
+        let report = audit(name).await;
+        assert_eq!((&report.failure, report.continued_from, report.state.term()), (&None, from, Term(1)));
+    }
+}
+
 /// A replica that has missed the cut can give a signer such records, as it fills a gap.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_signer_without_snapshots_replays_none_of_its_records_that_a_cut_has_dropped() {

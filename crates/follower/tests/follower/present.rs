@@ -154,3 +154,16 @@ async fn a_vote_to_pause_that_the_heads_lack_is_really_withdrawn() {
         "it said that the vote was withdrawn"
     );
 }
+
+/// So it is on replicas that run on after a cut.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_says_when_the_members_do_not_confirm_its_log() {
+    let site = Site::new();
+    site.start_replica();
+    site.make_key(&site.founder).await;
+    let report = audit::live(&site.federation, None).await.unwrap();
+    assert!(report.ok && report.members_silent);
+    let mut signer = site.follow(site.signer("signer")).await;
+    tokio::spawn(async move { while signer.next().await.is_ok() {} });
+    patiently(async { while audit::live(&site.federation, None).await.unwrap().members_silent {} }).await;
+}

@@ -48,7 +48,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     let data_dir = ManuallyDrop::new(DataDir::lock(resolve(file, &config.data_dir))?);
 
     let listener = service::bind(config.listen)?;
-    let probes = Probes::install();
+    let probes = Probes::install().also_saying(federation.lack());
     gauges::describe();
     {
         let _aside = aside.enter();

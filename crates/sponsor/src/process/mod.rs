@@ -37,7 +37,7 @@ pub async fn run(file: &Path) -> Result<()> {
     if let Err(error) = setup.note_script(key_file, key.script()) {
         tracing::warn!(%error, "the wallet's address is not saved, so a statement needs the passphrase");
     }
-    let probes = Probes::install();
+    let probes = Probes::install().also_saying(setup.federation.lack());
     gauges::describe();
     tokio::spawn(probes.clone().serve(service::bind(setup.config.metrics)?));
     tracing::info!(address = %setup.address(key.script()), "sponsor started");

@@ -171,3 +171,43 @@ async fn a_replica_archives_a_volume_again_once_its_bad_file_is_moved_away() -> 
     assert!(file(0).exists(), "it has pruned a volume that no archive holds");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_whose_start_needs_a_pruned_volume_says_so_and_goes_on_once_it_has_the_file() -> Result<()>
+{
+    let devnet = Devnet::temporary(env!("CARGO_BIN_EXE_custody"), &Options::quick()).await?;
+    let succeed = async |words: &str| {
+        let run = async || devnet.custody(&Vec::from_iter(words.split(' '))).output().ok();
+        eventually(words, async || run().await?.status.success().then_some(())).await
+    };
+    succeed("devnet amend .").await?;
+    succeed("devnet amend .").await?;
+    succeed("log archive --genesis genesis.toml").await?;
+    for name in REPLICAS {
+        let has_pruned = async || {
+            succeed(&format!("log prune --config {name}/config.toml")).await.ok()?;
+            devnet.data_dir(name).join("first-volume").exists().then_some(())
+        };
+        eventually("a replica to prune", has_pruned).await?;
+        // It lets go of the volume at once.
+        devnet.restart(name).await?;
+        devnet.await_ready(name).await?;
+    }
+    devnet.kill("g1").await?;
+    let (archive, elsewhere) = (devnet.dir().join("archive"), devnet.dir().join("elsewhere"));
+    fs::rename(&archive, &elsewhere)?;
+    fs::remove_dir_all(devnet.data_dir("g1").join("snapshots"))?;
+    devnet.start("g1").await?;
+
+    let http = reqwest::Client::builder().no_proxy().timeout(std::time::Duration::from_secs(10)).build()?;
+    let url = &devnet.manifest().gateways[0];
+    for (path, words) in [("readyz", "volume-00000.log is missing"), ("v1/status", "catching_up")] {
+        let says_so = async || {
+            let answer = http.get(format!("{url}/{path}")).send().await.ok()?;
+            (answer.status() == 503 && answer.text().await.ok()?.contains(words)).then_some(())
+        };
+        eventually(words, says_so).await?;
+    }
+    fs::rename(elsewhere, archive)?;
+    devnet.await_ready("g1").await
+}

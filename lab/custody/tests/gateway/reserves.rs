@@ -507,3 +507,32 @@ async fn the_last_words_of_an_audit_that_passes_say_what_it_has_not_checked() ->
     assert!(!said.contains("settled blocks") && !said.contains("these coins"), "{said}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_says_that_it_waits_for_a_busy_node_and_outlasts_a_reader_that_has_left() -> Result<()> {
+    use std::process::Stdio;
+
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let bank = Bank::open(Options::quick()).await?;
+    let audit = |more: &[&str]| {
+        let audit = bank.devnet.custody(&[&["audit", "--genesis", "genesis.toml"], more].concat());
+        tokio::process::Command::from(audit)
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+    };
+    let mut unheard = audit(&[])?;
+    drop(unheard.stdout.take());
+    assert!(unheard.wait().await?.success());
+
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://user:secret@{}", listener.local_addr()?);
+    let busy = axum::Router::new().fallback(async || axum::http::StatusCode::SERVICE_UNAVAILABLE);
+    tokio::spawn(axum::serve(listener, busy).into_future());
+    let mut waiting = audit(&["--ledger", &url])?;
+    let said = BufReader::new(waiting.stderr.take().unwrap()).lines().next_line().await?.unwrap();
+    assert!(said.starts_with("waiting") && said.contains("503") && !said.contains("secret"), "{said}");
+    Ok(())
+}

@@ -1,0 +1,17 @@
+# 540. A node whose place was pruned blamed the replicas
+
+**Status:** partly fixed.
+
+**Found** by outside testers (G10 and W15), at `3033b191`.
+
+**How it showed.** A gateway that had lost its snapshots took connections and answered none. It, and a signer that had been down, logged that the log stood still, and called four healthy replicas silent.
+
+**Cause.** A reader took a replica's "I do not have that log" for silence. A gateway served nothing until it had a state.
+
+**Fix.** When more than f replicas say that, and no file delivers, the node names the segment and the file in its log and in `/readyz`. It goes on as soon as the file is there. A gateway whose start takes over 5 s serves its probes and 503 meanwhile, and can be stopped.
+
+**Tests.** `a_gateway_whose_start_needs_a_pruned_volume_says_so_and_goes_on_once_it_has_the_file`, `wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone`.
+
+**What remains.** Replicas do not serve their archives, so a node without an archive of its own needs its operator to bring the file. A signer cannot skip the segment by a trusted snapshot, since only its blocks show that the signer's own branch leads there.
+
+**Cost.** Nothing.
