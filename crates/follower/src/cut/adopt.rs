@@ -70,6 +70,7 @@ impl Folder {
     ) -> Result<Federation, Error> {
         let mut federation = with_finished_cuts(federation, &self.path)?;
         loop {
+            self.leave_to_its_release(&federation)?;
             let was_interrupted = has_note(&federation, &self.path)?;
             let (file, accepted) = match self.check_next(&federation, None) {
                 Ok(Some(next)) => next,
@@ -94,6 +95,18 @@ impl Folder {
             service::disk::rename(&taking, &note).map_err(failed)?;
             tracing::warn!(term = %state.term(), position = %state.position(), "this node has taken a cut");
             federation.add_cut(file);
+        }
+    }
+
+    /// Fails with the earlier rules of the next cut, if the node has yet to come beyond those. Only their release can take that
+    /// cut, and a later bookmark must not lead past it first.
+    fn leave_to_its_release(&self, federation: &Federation) -> Result<(), Error> {
+        let rules = federation.next_cut_file().ok().flatten().map(|file| file.cut().rules);
+        match rules.filter(|rules| rules.0 < federation::RULES.0) {
+            Some(rules) if self.snapshots(&federation.opening_state()?)?.next().is_none() => {
+                Ok(rules.check()?)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use federation::{Digest, Position, RULES, Term, cut::Stop};
+use federation::{Digest, Position, RULES, Rules, Term, cut::Stop};
 use keys::{KeyFile, SignerKeys};
 use service::files::{self, Readers};
 
@@ -77,6 +77,40 @@ impl Founders {
         }
         self.finish_and_install(gatherer).await;
         self.assert_all_is_well_after(1).await;
+    }
+
+    /// A cut that changes nothing, under these rules, while Dave's machine is down. He has only been sent the file.
+    pub async fn cut_without_dave(&mut self, rules: Rules) {
+        for role in ["signer", "bulletin"] {
+            self.operators[DAVE].hot.kill(role).await;
+        }
+        let (mut positions, promise) = (Vec::new(), if rules == RULES { "--not-restored" } else { "" });
+        for index in [ALICE, BOB, CAROL] {
+            let Operator { hot, name, .. } = &self.operators[index];
+            let stop = hot.json(&format!("cut stop --yes {promise} --out {name}.stop")).await;
+            positions.push((stop["position"].as_u64().unwrap(), index));
+            self.hand_out(&format!("{name}.stop"), index);
+        }
+        let gatherer = positions.into_iter().max().unwrap().1;
+        self.operators[gatherer].hot.run("custody cut new *.stop").await;
+        for voter in [ALICE, BOB, CAROL] {
+            self.approve_cut(gatherer, voter).await;
+        }
+        self.operators[gatherer].hot.step("cut-finish").await;
+        self.hand_out("final.cut", gatherer);
+        self.clear_vote();
+        self.operators[ALICE].hot.kill("gateway").await;
+        for index in [ALICE, BOB, CAROL] {
+            self.operators[index].hot.step("cut-install").await;
+        }
+        self.operators[ALICE].hot.start("gateway");
+        for operator in self.operators[..DAVE].iter().filter(|_| rules == RULES) {
+            let waits = async || operator.replica_says().await.filter(|words| words.contains("signer dave"));
+            eventually("a replica to wait for Dave", waits).await;
+            operator.hot.run("echo 'dave, signer dave' >bulletin-data/bulletin/vote-without-witnesses").await;
+        }
+        self.alice().await_json("status", "/caught_up", true).await;
+        self.assert_pays().await;
     }
 
     async fn assert_all_is_well_after(&self, withdrawals: u64) {

@@ -140,6 +140,29 @@ async fn replicas_that_are_emptied_after_an_upgrade_begin_no_rival_log() {
     founders.alice().await_json("status", "/replicas/voting", 4).await;
 }
 
+/// His trusted snapshot lies beyond the cut, which only the earlier release can take.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
+async fn a_machine_that_has_missed_a_cut_and_the_upgrade_comes_back() {
+    let releases = releases::all();
+    let (next, earlier) = releases.split_last().unwrap();
+    let mut founders = Founders::found().await;
+    let reader = Payer::new(&founders).await;
+    pass_through(&mut founders, &reader, earlier).await;
+    founders.cut_without_dave(old()).await;
+    founders.install(next).await;
+    founders.alice().step("propose-upgrade").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
+    reader.await_rules(next.rules).await;
+    founders.operators[DAVE].hot.step("cut-install").await;
+    founders.adopt(next).await;
+    founders.bookmark_under_new_rules(&reader, [DAVE]).await;
+    let dave = &mut founders.operators[DAVE];
+    ["signer", "bulletin"].into_iter().for_each(|role| dave.hot.start(role));
+    let is_ready = async || (dave.signer_is_ready().await && dave.replica_is_ready().await).then_some(());
+    eventually("Dave's nodes", is_ready).await;
+}
+
 /// Upgrades from the first of these releases to the last, one at a time.
 async fn pass_through(founders: &mut Founders, payer: &Payer, releases: &[Release]) {
     founders.install(&releases[0]).await;
