@@ -10,7 +10,7 @@
 
 **Fix.** Members watch at least `address_step` numbers ahead. A payment is held if its block is no higher than the members' tip at the opening, and is [stamped no later](550-a-replaced-block-held-a-deposit.md).
 
-**Left.** A stranger who opens the number before most members have reported the block still gets the money. While the payment is in the mempool, the log and the chain show exactly what they would for an owner who opens and then pays, so no rule can help. A payment far ahead is never seen. The stranger also gets a payment that a reorganisation mines again after the opening (a tester's XM2).
+**Left.** A stranger who opens the number before most members have reported the block still gets the money. While the payment is in the mempool, the log and the chain show exactly what they would for an owner who opens and then pays, so no rule can help. After an outage of the log, that can be a payment with many confirmations, since the opening may come before the first new reports (a tester's TG24). A payment far ahead is never seen. The stranger also gets a payment that a reorganisation mines again after the opening (a tester's XM2).
 
 **Tests.** `a_payment_that_was_mined_before_its_opening_is_held`, and `known_bug_388_a_payment_that_waits_in_the_mempool_goes_to_no_stranger`.
 
