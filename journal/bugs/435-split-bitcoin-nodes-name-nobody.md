@@ -1,6 +1,6 @@
 # 435. When members' Bitcoin nodes split, every member counts as sound
 
-**Status:** open.
+**Status:** fixed.
 
 **Found** by a tester, as TC2.
 
@@ -8,8 +8,8 @@
 
 **Cause.** `is_on_another_chain` compares only the agreed block. Agreement stops at the fork, so both branches have that block.
 
-**Fix to try.** None has been built. The reports hold the differing summaries of the next height. Name the camps in the alarm, and count only the largest toward the margin.
+**Fix.** A signer's node is on another chain if more than n − t present members report another block than its own at the next height, since its branch then cannot settle. So liars alone cannot bring that about. The alarm names the camps. Counting only the largest camp was dropped: a tie has none, and the larger need not be right.
 
-**Test.** `known_bug_435_two_camps_of_ledger_nodes_do_not_both_count_toward_the_margin`.
+**Test.** `two_camps_of_ledger_nodes_do_not_both_count_toward_the_margin`. The alarm's sentence has none.
 
-**Cost.** Nothing yet.
+**Cost.** In an even split, the sound camp counts as unable too.

@@ -11,8 +11,6 @@
 | W3, W5, Y5 | A payout stays unmined or unsigned. |
 | W13 | Requests are deferred long after a spike in fees. |
 | W2 | A handover stops. |
-| W16, Y3, O7, D3, D4 | `may-leave`, `config check` or the dashboard give harmful advice. |
-| D1, D2, D5 to D10, S3 | The wrong node or cause is named, or none. |
 
 [A patch](440-sponsors-in-an-outage.patch) mends W5. It is not landed, since two checkers cap a child by the log's bids, and must change with it.
 

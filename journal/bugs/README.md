@@ -238,6 +238,7 @@ The costs here are summaries, and most have not been measured.
 | 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | open | Nothing yet. |
 | 434 | [A running node never looked in its archive again](434-a-running-reader-ignores-its-archive.md) | fixed | One thread for each reader. |
 | 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
+| 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | fixed | In an even split, the sound camp counts as unable too. |
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
 | 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
 | 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | fixed | If holders have left, the shortfall shows only after their first bequest's deadline. |
@@ -283,6 +284,13 @@ The costs here are summaries, and most have not been measured.
 | 538 | [Without a cut's file, an audit passed the dropped branch or reported a theft](538-an-audit-of-a-dropped-branch.md) | fixed | One round of answers for each live audit, or 3 to 15 s if they do not come. |
 | 539 | [An audit waited without a word, and crashed under `head`](539-an-audit-waited-in-silence.md) | fixed | Nothing. |
 | 540 | [A node whose place was pruned blamed the replicas](540-a-pruned-place-was-not-named.md) | partly fixed | Nothing. |
+| 565 | [`may-leave` counted a dead signer, and the dashboard blamed the living](565-may-leave-counted-a-dead-signer.md) | fixed | A poll a second for each gateway. `may-leave` waits up to 2 s beside a signer that has just died. |
+| 566 | [Members were let go too early, or told to destroy a key that was needed](566-advice-to-leave-too-early.md) | fixed | If nobody tries again, those members get no leave for good until the next rotation. |
+| 567 | [A former member's useless backup passed its check](567-a-former-members-backup-passed.md) | fixed | Nothing. |
+| 568 | [Margins ignored cuts between pairs of signers](568-margins-ignored-cut-pairs.md) | fixed | The rules take up to 64 more numbers in `unable`. A cut adds about 9 bytes to a report, and takes up to about 20 s to show. |
+| 569 | [A lie in a bequest raised no alarm](569-a-lie-in-a-bequest-raised-no-alarm.md) | fixed | Nothing. |
+| 570 | [A restarted gateway misread an outage](570-a-restarted-gateway-misread-an-outage.md) | fixed | The age runs from the last block that the log shows confirmed, so it can be too high by the time between two reports. |
+| 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
 
 ## What the fixes cost together
 

@@ -132,9 +132,9 @@ class Devnet:
         assert not answer.get("error"), answer
         return answer["result"]
 
-    def request(self):
+    def request(self, key=None, amount=None):
         """A fresh, signed withdrawal request."""
-        key, amount = random.choice(self.accounts), random.randrange(10_000, 500_000)
+        key, amount = key or random.choice(self.accounts), amount or random.randrange(10_000, 500_000)
         account = key.public_key_xonly.format()
         id = uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62))
         tag = hashlib.sha256(b"ledgerline/withdrawal/v1").digest()

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import blame
 import dashboard
 import devnet as devnets
 import on_call
@@ -71,6 +72,7 @@ def main(binary, screenshots):
             on_call.check(binary, screenshots)
             fuzzing.result()
         lint_metrics(devnet)
+    blame.check(binary, screenshots)
 
 
 if __name__ == "__main__":

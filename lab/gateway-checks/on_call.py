@@ -41,6 +41,8 @@ def custody(devnet: Devnet, *words: str, may_fail: bool = False) -> str:
 
 def vote(devnet: Devnet, voters: int, action: str, *options: str) -> None:
     motion = f"{action}.motion"
+    for earlier in (devnet.folder / "net").glob(f"{action}.*"):
+        earlier.unlink()
     id = json.loads(custody(devnet, "motion", "new", action, *options, "--out", motion, "--json"))["id"]
     for voter in range(1, voters + 1):
         key = ["--key", f"custodians/s{voter}.key", "--passphrase-file", "custodians/passphrase"]
@@ -51,9 +53,13 @@ def vote(devnet: Devnet, voters: int, action: str, *options: str) -> None:
 def deposit(devnet: Devnet, outputs: int) -> tuple[str, str]:
     """Pays a new account so many small coins. Returns the account and the txid."""
     account = PrivateKey().public_key_xonly.format().hex()
-    coin = {"script": "5120" + devnet.until("epochs")["items"][-1]["group_key"], "amount": 200_000}
+    return account, pay(devnet, account, [200_000] * outputs)
+
+
+def pay(devnet: Devnet, account: str, amounts: list[int], epoch: int = -1) -> str:
+    script = "5120" + devnet.until("epochs")["items"][epoch]["group_key"]
     memo = {"script": "6a234c4c01" + account, "amount": 0}
-    return account, devnet.ledger("sim_pay", [coin] * outputs + [memo], True)["txid"]
+    return devnet.ledger("sim_pay", [*({"script": script, "amount": it} for it in amounts), memo], True)["txid"]
 
 
 def withdrawal(devnet: Devnet, status: str) -> Any:
@@ -83,6 +89,8 @@ def the_first_screen_has_a_verdict_and_a_margin(watcher: Watcher, devnet: Devnet
             watcher.sees("#signers", "s5missing")
             watcher.sees("#switch-off", "^Nobody")
             watcher.shoot("three-signers-down")
+            watcher.look_up(devnets.RECIPIENT)
+            watcher.sees("#found", "^This gateway cannot look that up now")
             nothing_unconfirmed_is_shown(devnet)
     watcher.sees("#headline", "Members want to pause")
     devnet.vote_to_pause(["s1"], "--withdraw")
@@ -115,6 +123,32 @@ def a_credited_deposit_is_found_and_leads_to_a_statement(watcher: Watcher, devne
         page.get_by_label("From (UTC)").fill("2999-01-01")
         page.get_by_role("button", name="Show these days").press("Enter")
     watcher.sees("#found", "no lines here. The balance stayed at 0.02400000 BTC")
+
+
+def an_account_shows_all_that_it_has_and_no_empty_page(watcher: Watcher, devnet: Devnet) -> None:
+    account, _ = deposit(devnet, 10)
+    watcher.look_up(account)
+    watcher.sees("#found", "from 0.00000000 to 0.02000000")
+    watcher.sees_no("#found", "Later lines")
+
+    key = PrivateKey()
+    account = key.public_key_xonly.format().hex()
+    pay(devnet, account, [2_000_000])
+    devnet.until(f"accounts/{account}", lambda it: it["balance"])
+    oldest, *_ = [devnet.withdraw(devnet.request(key, 10_000)) for _ in range(4)]
+    watcher.look_up(account)
+    watcher.sees("#found", f"^(?!.*Id{oldest['id']}).*Older withdrawals")
+    for page in watcher.pages.values():
+        page.get_by_role("link", name="Older withdrawals").press("Enter")
+    watcher.sees("#found", f"Id{oldest['id']}")
+
+
+def a_held_deposit_shows_under_its_account(watcher: Watcher, devnet: Devnet) -> None:
+    """It is the last scene, since the alarm stays."""
+    account = PrivateKey().public_key_xonly.format().hex()
+    txid = pay(devnet, account, [200_000], epoch=0)
+    watcher.look_up(account)
+    watcher.sees("#found", f"^Held and orphaned deposits.*held.*{txid}:0")
 
 
 def only_the_last_question_is_answered(watcher: Watcher, devnet: Devnet) -> None:
@@ -185,9 +219,28 @@ def a_withdrawal_follows_a_deep_reorganisation(watcher: Watcher, devnet: Devnet)
     watcher.shoot("halted")
     vote(devnet, 5, "resume", "--height", str(paid["height"] - 1))
     watcher.sees("#found", "orphaned.*It is unpaid")
+    watcher.sees("#figures", "1 unpaid since a reorganisation")
+    watcher.sees("#reserves", "has undone 1 payment")
     devnet.ledger("sim_fee_market", *CALM)
     watcher.sees("#found .pill", "settled")
     watcher.sees("#address", "bcrt1")
+    watcher.look_up(paid["txid"])
+    watcher.sees("#found", "first settledundone")
+
+
+def a_lost_deposit_is_named_and_marked_under_its_account(watcher: Watcher, devnet: Devnet) -> None:
+    account, txid = deposit(devnet, 1)
+    height = devnet.until(f"deposits?txid={txid}", lambda it: it["items"])["items"][0]["height"]
+    # The new chain has no room for it.
+    devnet.ledger("sim_fee_market", *BEYOND_THE_BOUND)
+    devnet.ledger("invalidateblock", devnet.ledger("getblockhash", height))
+    watcher.sees("#verdict", "Halted")
+    vote(devnet, 5, "resume", "--height", str(height - 1))
+    watcher.sees("main", f"Lost deposits: {txid[:8]}")
+    watcher.look_up(account)
+    watcher.sees("#found", f"Held and orphaned deposits.*orphaned.*{txid}:0")
+    watcher.shoot("lost-deposit")
+    devnet.ledger("sim_fee_market", *CALM)
 
 
 def a_proposal_is_no_handover(watcher: Watcher, devnet: Devnet) -> None:
@@ -226,6 +279,8 @@ def leavers_may_switch_off_after_the_sweep_and_the_bequest(watcher: Watcher, dev
         devnet.ledger("sim_mining", BLOCK_MS)
         watcher.sees("#epochs", "retiredIts key is not yet inherited")
         watcher.sees("#switch-off", "^(?!.*for good).*has yet to inherit")
+        watcher.sees("#rotation", "^Epoch 0 has retired.*must keep running")
+        watcher.sees("#rotation [aria-current]", "retired")
     watcher.sees("#epochs", "Its key is inherited by epoch 1")
     devnet.kill(*leavers)
     devnet.until("members", lambda it: not any(one["present"] for one in it["items"] if one["name"] in leavers))
@@ -267,13 +322,16 @@ def a_stalled_log_shows_its_cause_and_outlasts_the_gateway(watcher: Watcher, dev
 SCENES = [
     the_first_screen_has_a_verdict_and_a_margin,
     a_credited_deposit_is_found_and_leads_to_a_statement,
+    an_account_shows_all_that_it_has_and_no_empty_page,
     only_the_last_question_is_answered,
     what_users_write_stays_text,
     high_fees_turn_requests_away_and_a_stuck_payout_fits_a_phone,
     a_withdrawal_follows_a_deep_reorganisation,
+    a_lost_deposit_is_named_and_marked_under_its_account,
     a_proposal_is_no_handover,
     leavers_may_switch_off_after_the_sweep_and_the_bequest,
     a_stalled_log_shows_its_cause_and_outlasts_the_gateway,
+    a_held_deposit_shows_under_its_account,
 ]
 
 

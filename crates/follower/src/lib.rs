@@ -40,6 +40,7 @@ mod reader;
 pub mod records;
 mod release;
 mod reopening;
+pub mod roll_call;
 pub mod snapshots;
 mod stored;
 pub mod tally;

@@ -37,8 +37,6 @@ const BUSY_TICK: Duration = Duration::from_millis(20);
 const DEAD_BRANCH_AFTER: Duration = Duration::from_secs(2);
 /// A starting signer can do without the replicas' votes after this long. It may be unable to reach enough replicas.
 const VOTES_TIMEOUT: Duration = Duration::from_secs(2);
-/// While no quorum answers, starting members' signatures are checked this often, to tell them from those that are down.
-const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
 const QUEUED_ANSWERS: usize = 64;
 
 /// The most that a relay sends a follower of confirmed blocks each second: answers for a block and for a poll in each round.
@@ -247,7 +245,6 @@ impl Poller {
             return;
         };
         let anchor = Anchor { position: Position(claim.position), hash: claim.hash };
-        let is_an_answer = poll > 0;
         let (poll, counts) = match claim.state {
             MemberState::CaughtUp => (poll, true),
             MemberState::Starting => (poll.min(STARTING_POLL), self.is_starting()),
@@ -258,19 +255,12 @@ impl Poller {
             let known = self.shared.known.lock();
             let needs_all = self.shared.is_confirming && self.unproven_moment(&known).is_some();
             let is_wanted = self.needs_polls() || !self.unconfirmed.is_empty();
-            let is_useful = match counts {
-                true => {
-                    anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all
-                }
-                false => is_an_answer && age(known.fresh) > ROLL_CALL_INTERVAL,
-            };
-            if !is_wanted || !is_useful {
+            let is_useful =
+                anchor.position > known.tally.confirmed() || poll > known.fresh || poll > 0 && needs_all;
+            if !counts || !is_wanted || !is_useful {
                 return;
             }
-            let members = known.tally.confirmers().filter(|member| match counts {
-                true => known.tally.is_news(member, anchor, poll),
-                false => known.answered.get(member).is_none_or(|at| age(*at) > ROLL_CALL_INTERVAL),
-            });
+            let members = known.tally.confirmers().filter(|member| known.tally.is_news(member, anchor, poll));
             let with_signature = |member: Key| {
                 let theirs = signatures.iter().filter(move |(prefix, _)| member.0.starts_with(prefix));
                 theirs.map(move |(_, signature)| (member, *signature))
@@ -278,11 +268,7 @@ impl Poller {
             BTreeSet::from_iter(members).into_iter().flat_map(with_signature).collect()
         };
         let members = member::who_signed(&self.federation.genesis.id, &claim.message(), &candidates);
-        let Known { tally, answered, .. } = &mut *self.shared.known.lock();
-        answered.extend(members.iter().filter(|_| is_an_answer).map(|member| (*member, now())));
-        if !counts {
-            return;
-        }
+        let tally = &mut self.shared.known.lock().tally;
         let before = (tally.confirmed(), tally.fresh());
         let is_news = !members.is_empty();
         tally.hear_all(members, anchor, poll);

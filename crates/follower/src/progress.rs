@@ -1,7 +1,6 @@
 //! What a follower knows of its own log: how much of it is confirmed, and whether it is the present.
 
 use std::{
-    collections::{BTreeSet, HashMap},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -10,7 +9,7 @@ use std::{
 };
 
 use bulletin::{Fork, Hash};
-use federation::{Key, Position, State, Term};
+use federation::{Position, State, Term};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
@@ -26,8 +25,6 @@ use crate::{
 pub(crate) const STARTING_POLL: Moment = 1;
 /// A follower that shows only confirmed blocks has lost the members once its newest fresh poll is this old.
 const POLL_LIFETIME: Duration = Duration::from_secs(3);
-/// A member is silent once it has answered no poll for this long. While too few answer, a relay holds their answers for up to 3 s.
-const SILENT_AFTER: Duration = Duration::from_secs(4);
 
 /// Why a follower's blocks may not be getting confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,8 +83,6 @@ pub(crate) struct Known {
     pub fresh: Moment,
     /// Since when polls have been asked for without a pause, if they are now.
     pub polling_since: Option<Moment>,
-    /// When each member was last seen to answer one. That is sure to be noted only while no poll is fresh.
-    pub answered: HashMap<Key, Moment>,
     pub wanted_position: Position,
     /// When the newest call of [`Progress::present`] came, and how many such calls wait.
     pub wanted_moment: Moment,
@@ -113,7 +108,6 @@ impl Shared {
             floor: None,
             fresh: 0,
             polling_since: None,
-            answered: HashMap::new(),
             wanted_position: Position(0),
             wanted_moment: 0,
             calls: 0,
@@ -267,16 +261,6 @@ impl Progress {
             .or(known.missed_cut)
             .or(known.has_rotted.then_some(Doubt::Rotted))
             .or_else(too_few)
-    }
-
-    /// While too few members confirm: the names of those that answer no poll. The log cannot tell, since a signer that starts meanwhile
-    /// posts nothing. It is only for an operator's eyes.
-    pub fn silent_members(&self) -> BTreeSet<String> {
-        let known = self.0.known.lock();
-        let can_tell = known.polling_since.is_some_and(|since| age(since.max(known.fresh)) > SILENT_AFTER);
-        let is_silent = |key| can_tell && known.answered.get(key).is_none_or(|at| age(*at) > SILENT_AFTER);
-        let cards = known.tally.state().confirmers().flat_map(|committee| &committee.members);
-        cards.filter(|card| is_silent(&card.identity)).map(|card| card.name.clone()).collect()
     }
 
     /// Why [`Self::present`] has not returned.

@@ -6,6 +6,7 @@ import { RESULTS, statementTable } from "./results.js";
 
 const RESULTS_PER_PAGE = 10;
 const NEWEST_WITHDRAWALS = 3;
+const DEPOSITS_READ = 1000;
 const ACCOUNT = /^(ll1[0-9a-z]{58}|[0-9a-f]{64})$/i;
 
 export function enableLookup() {
@@ -40,13 +41,20 @@ export function enableLookup() {
   follow();
 }
 
-async function ask({ q, from, to, after, line }) {
+/** A page, with `hasMore`. Only the next one can tell whether a full page is the last. */
+async function pageOf(path, query) {
+  const page = await get(path, query);
+  const next = page.items.length === query.limit && (await get(path, { ...query, after: page.next, limit: 1 }));
+  return { ...page, hasMore: next && next.items.length > 0 };
+}
+
+async function ask({ q, from, to, after, line, older }) {
   // A deposit is written `txid:vout`.
   const term = q.replace(/^([0-9a-f]{64}):\d+$/i, "$1");
-  const newest = () => get("withdrawals", { account: term, newest_first: true, limit: NEWEST_WITHDRAWALS, allow_old: true });
+  const newest = () => pageOf("withdrawals", { account: term, after: older, newest_first: true, limit: NEWEST_WITHDRAWALS, allow_old: true });
   let found;
   try {
-    found = await get("search", { q: term, after, limit: RESULTS_PER_PAGE });
+    found = await pageOf("search", { q: term, after, limit: RESULTS_PER_PAGE });
   } catch (error) {
     // A search needs the present, and an account's withdrawals can be had without it.
     const withdrawals = error.code === "catching_up" && ACCOUNT.test(term) && (await newest());
@@ -54,25 +62,30 @@ async function ask({ q, from, to, after, line }) {
     throw error;
   }
   const account = found.items[0]?.account?.account;
-  if (!account) return { found };
-  const lines = get(`accounts/${account}/statement`, { from, to, after: line, limit: RESULTS_PER_PAGE });
-  const [withdrawals, statement] = await Promise.all([newest(), lines.catch((failure) => ({ failure }))]);
-  return { found, withdrawals, statement };
+  const ofAccount = () => pageOf("deposits", { account: term, limit: DEPOSITS_READ }).catch((failure) => ({ failure }));
+  // An account whose deposits are all held has no balance to be found by.
+  if (!account) return { found, deposits: !found.items.length && !after && ACCOUNT.test(term) && (await ofAccount()) };
+  const lines = pageOf(`accounts/${account}/statement`, { from, to, after: line, limit: RESULTS_PER_PAGE });
+  const [withdrawals, deposits, statement] = await Promise.all([newest(), ofAccount(), lines.catch((failure) => ({ failure }))]);
+  return { found, withdrawals, deposits, statement };
 }
 
 function draw(question, { answer, failure, isSilent }) {
   if (!answer) return show("found", empty(isSilent ? explain(failure) : "Looking…"));
-  const { found, withdrawals, statement } = answer;
+  const { found, withdrawals, deposits, statement } = answer;
+  const paid = found?.items.flatMap((item) => item.withdrawal ?? []);
   const isOld = isSilent || withdrawals?.caught_up === false || document.body.classList.contains("stale");
   const further = (page, cursor, label) =>
-    page.items.length === RESULTS_PER_PAGE && h("p.note", h("a", { href: `#${new URLSearchParams({ ...question, [cursor]: page.next })}` }, label));
+    page.hasMore && h("p.note", h("a", { href: `#${new URLSearchParams({ ...question, [cursor]: page.next })}` }, label));
   show(
     "found",
     h("p.alarm.bad", isOld && [h("b", "This may be out of date. "), isSilent ? explain(failure) : "This gateway is not caught up."]),
     h(
       "div",
-      found && [found.items.map(result), !found.items.length && nothing(question), !statement && lackedPast(found), further(found, "after", "More results")],
-      withdrawals && h("div", h("h3.part", "Newest withdrawals"), newestWithdrawals(withdrawals)),
+      found && [found.items.map((item) => result(item, paid)), !found.items.length && !deposits?.items?.length && nothing(question), !statement && lackedPast(found), further(found, "after", "More results")],
+      deposits && doubtfulDeposits(deposits, Boolean(statement)),
+      withdrawals &&
+        h("div", h("h3.part", question.older ? "Older withdrawals" : "Newest withdrawals"), newestWithdrawals(withdrawals), further(withdrawals, "older", "Older withdrawals")),
       statement && h("h3.part", "Statement"),
       statement?.failure && empty(explain(statement.failure)),
       statement?.items && h("div", statementTable(statement), lackedPast(statement), further(statement, "line", "Later lines")),
@@ -80,9 +93,22 @@ function draw(question, { answer, failure, isSilent }) {
   );
 }
 
-const result = (item) => Object.entries(item).map(([kind, it]) => RESULTS[kind](it));
+const result = (item, withdrawals) => Object.entries(item).map(([kind, it]) => RESULTS[kind](it, withdrawals));
 
-const explain = (failure) => (failure instanceof Problem ? prose(`The gateway says: ${failure.message.replace("`q`", "that")}.`) : "The gateway does not answer.");
+function explain(failure) {
+  if (!(failure instanceof Problem)) return "The gateway does not answer.";
+  // The gateway's own words are for a client that withdraws.
+  if (failure.code === "catching_up") return "This gateway cannot look that up now, since it lacks the present. The verdict says why.";
+  return prose(`The gateway says: ${failure.message.replace("`q`", "that")}.`);
+}
+
+/** A statement shows neither that a deposit is held, nor that its block is lost. */
+function doubtfulDeposits({ items, hasMore, failure }, isAccount) {
+  if (failure) return isAccount && empty(["Its deposits are unknown. ", explain(failure)]);
+  const doubtful = items.filter(({ status, orphaned }) => status === "held" || orphaned === true);
+  const rest = hasMore && h("p.note", `Only its first ${number(DEPOSITS_READ)} deposits were looked at. Look up a later one by its txid.`);
+  return (doubtful.length > 0 || rest) && h("div", h("h3.part", "Held and orphaned deposits"), doubtful.map(RESULTS.deposit), rest);
+}
 
 const nothing = ({ after }) =>
   empty(after ? "There is nothing more." : "Nothing was found. A deposit is known only once its block has settled, and a request once it is decided.");

@@ -5,6 +5,14 @@ import { outlook } from "./verdict.js";
 
 /** Tips differ by a block or two merely because reports are not made at the same moment. */
 const TIP_SLACK_BLOCKS = 3;
+const TROUBLES = {
+  absent: ["bad", "absent"],
+  starting: ["warn", "catching up"],
+  no_share: ["bad", "cannot sign", "It lacks its share."],
+  unreached: ["bad", "cannot sign", "Its peers do not reach it."],
+  ledger: ["bad", "cannot sign", "Its Bitcoin node is down, behind or on another chain."],
+  other: ["bad", "cannot sign", "Its log says why."],
+};
 const SWITCH_OFF = {
   for_good: ["good", "May switch off for good"],
   signer: ["good", "Signer may switch off for good"],
@@ -33,14 +41,15 @@ function keyMargin({ epoch, members, threshold, able, margin }) {
 }
 
 function signer(member, medianTip, live, isGone) {
-  const { name, epochs, proven, able, present, state_differs, tip, last_report_age_ms: age } = member;
+  const { name, epochs, proven, trouble, no_link_from, present, state_differs, tip, last_report_age_ms: age } = member;
   const [tone, health, why] =
     (isGone && ["bad", "missing"]) ||
     (!live && ["idle", "unknown"]) ||
     (tip === null && ["warn", "no report yet"]) ||
     (state_differs && ["bad", "state differs"]) ||
+    TROUBLES[trouble] ||
     (!present && ["bad", "absent"]) ||
-    (able.length < proven.length && ["bad", "cannot sign", "It lacks its share, its peers or its ledger node. Its log says which."]) ||
+    (no_link_from.length > 0 && ["warn", "lacks links", `No link from ${no_link_from.join(", ")}.`]) ||
     (medianTip - tip > TIP_SLACK_BLOCKS && ["warn", `${number(medianTip - tip)} blocks behind`]) ||
     (proven.length < epochs.length && ["warn", "share unproven"]) || ["good", "healthy"];
   return h(

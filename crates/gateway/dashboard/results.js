@@ -57,8 +57,17 @@ export const RESULTS = {
     ]),
   transfer: (it) =>
     row(`Transfer of ${coins(it.amount)}`, [it.reason ? "bad" : "good", it.status], [...decision(it), ["To", link(it.to)]]),
-  event: (it) =>
-    row(`On the log: ${words(it.type)}`, [], [["When", `${date(it.time)}, position ${number(it.position)}`]]),
+  // An event is history. The withdrawals that were found with it show whether its block still stands.
+  event: (it, withdrawals = []) => {
+    const isSettling = it.type === "settled";
+    const outputs = withdrawals.flatMap((one) => one.parts ?? [one]).filter(({ txid }) => isSettling && txid === it.transaction.txid);
+    const isUndone = outputs.some(({ orphaned, height }) => orphaned === true || height !== it.height);
+    const standing = isUndone ? ["bad", "undone", "A deep reorganisation took this block away. Each withdrawal shows how it stands now."] : [];
+    return row(`On the log: ${isSettling ? "first settled" : words(it.type)}`, standing, [
+      ["When", `${date(it.time)}, position ${number(it.position)}`],
+      ["Block", isSettling && number(it.height)],
+    ]);
+  },
 };
 
 export function statementTable({ items, opening_balance, closing_balance }) {

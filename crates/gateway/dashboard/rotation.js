@@ -18,23 +18,26 @@ const BEQUESTS = {
 };
 const EPOCHS_SHOWN = 8;
 
-export function drawRotation({ status, ceremony, motions }) {
+export function drawRotation({ status, ceremony, motions, epochs }) {
   const { rotation, sweeps } = status;
   const isCarried = rotation !== null && rotation.phase !== "proposed";
+  const hasEnded = rotation === null && ceremony.phase === "activated" && ceremony.epoch > 0;
+  const bequest = epochs.findLast(({ key_state }) => key_state === "awaiting_bequest");
   const progress = [...sweeps.map((sweep) => handover(sweep, status)), ...motions.map(motionProgress)];
   show(
     "rotation",
-    h("p.headline", headline(status, ceremony)),
-    isCarried && h("ol.steps", PHASES.map((phase) => step(phase, rotation.phase))),
+    h("p.headline", headline(status, ceremony, bequest)),
+    (isCarried || hasEnded) && h("ol.steps", PHASES.map((phase) => step(phase, rotation?.phase ?? "retired"))),
     h("div.columns", (isCarried || ceremony.phase === "aborted") && ceremonyPanel(ceremony), progress.length > 0 && h("div.stack", progress)),
   );
 }
 
-function headline({ rotation, sweeps }, ceremony) {
+function headline({ rotation, sweeps }, ceremony, bequest) {
   if (!rotation && ceremony.phase === "aborted") {
     return [h("b", "The last ceremony aborted"), ` (${words(ceremony.abort_reason)}). The old committee carries on.`];
   }
-  if (!rotation) return h("b", "No handover is under way.");
+  if (!rotation && bequest) return [h("b", `Epoch ${bequest.epoch} has retired. `), BEQUESTS.awaiting_bequest(bequest.holders)];
+  if (!rotation) return [h("b", "No handover is under way."), ceremony.epoch > 0 && " The last one has ended."];
   const { epoch, phase, threshold, members, awaited, deadline_in_ms } = rotation;
   if (phase === "proposed") return [h("b", "A rotation is proposed."), " Nothing changes unless enough custodians approve it."];
   const deadline = deadline_in_ms === null ? "" : `, for at most ${duration(deadline_in_ms)} more`;

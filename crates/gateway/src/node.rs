@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use federation::Position;
-use follower::{Follower, Options};
+use follower::{Follower, Options, roll_call::RollCall};
 use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
 use tokio::{
@@ -78,6 +78,7 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
         progress: follower.progress(),
         present: Present::default(),
+        roll_call: RollCall::new(federation.clone(), follower.progress()),
         replica_watch: ReplicaWatch::new(federation.clone(), config.lost_volumes.clone()),
         sponsor_watch: SponsorWatch::new(config.sponsors.clone()),
         last_shed: Mutex::default(),
@@ -93,9 +94,15 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
     let _pruning = config.disk_limit_mb.map(prune).transpose()?;
 
     let indexer = Indexer { gateway: Arc::clone(&gateway), index }.spawn(follower, shutdown);
+    // Calls wait in the listener's queue meanwhile. A replica that has not been asked would be shown as down.
+    let serve = async {
+        gateway.replica_watch.first_answers().await;
+        service::http::serve_apart(listener, http::router(&gateway, &probes), limits).await
+    };
     tokio::select! {
         stopped = indexer => stopped.expect("a panic ends the process"),
-        Err(error) = service::http::serve_apart(listener, http::router(&gateway, &probes), limits) => Err(error.into()),
+        Err(error) = serve => Err(error.into()),
+        never = gateway.roll_call.run() => match never {},
         never = gateway.replica_watch.run() => match never {},
         never = gateway.sponsor_watch.run() => match never {},
         never = gateway.present.run(&gateway.progress, &gateway.views) => match never {},

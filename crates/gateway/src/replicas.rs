@@ -20,6 +20,8 @@ use crate::answers::copies::Copies;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A replica that hangs gives no answer at all, so an old one must run out.
 const ANSWER_HOLDS_FOR: Duration = Duration::from_secs(4);
+/// How long a start waits for replicas that neither answer nor refuse.
+const FIRST_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 
 /// The replicas, as this gateway last heard from them.
 pub(crate) struct ReplicaWatch {
@@ -35,6 +37,8 @@ pub(crate) struct ReplicaWatch {
 struct Heard {
     /// When it was first asked.
     since: Instant,
+    /// Whether a question has ended, in any way.
+    was_asked: bool,
     /// When it answered the last question, if it did.
     answered: Option<Instant>,
     /// When it last said that it votes.
@@ -43,7 +47,7 @@ struct Heard {
 
 impl Default for Heard {
     fn default() -> Self {
-        Self { since: Instant::now(), answered: None, voted: None }
+        Self { since: Instant::now(), was_asked: false, answered: None, voted: None }
     }
 }
 
@@ -79,11 +83,22 @@ impl ReplicaWatch {
         }
     }
 
+    /// Waits until each replica has had its chance to answer.
+    pub async fn first_answers(&self) {
+        let began = Instant::now();
+        let was_asked = |card: &Replica| self.heard.lock().get(&card.key).is_some_and(|it| it.was_asked);
+        while began.elapsed() < FIRST_ANSWERS_WITHIN
+            && !self.federation.volume().replicas.iter().all(was_asked)
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
     async fn keep_asking(&self, cluster: &Cluster, replica: &ReplicaInfo) -> Infallible {
         let mut heard = self.heard.lock().entry(replica.key).or_default().clone();
         loop {
             let (live, now) = (cluster.is_live(replica).await, Instant::now());
-            heard.answered = live.map(|_| now);
+            (heard.was_asked, heard.answered) = (true, live.map(|_| now));
             if live == Some(true) {
                 heard.voted = Some(now);
             }
@@ -139,7 +154,7 @@ impl ReplicaWatch {
 
     pub fn seen(&self) -> Vec<Seen> {
         let see = |card: &Replica| {
-            let Heard { since, answered, voted } =
+            let Heard { since, answered, voted, .. } =
                 self.heard.lock().get(&card.key).cloned().unwrap_or_default();
             let reachable = answered.is_some_and(|at| at.elapsed() < ANSWER_HOLDS_FOR);
             let idle = voted.unwrap_or(since).elapsed();

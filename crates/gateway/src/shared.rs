@@ -7,12 +7,12 @@ use std::{
 
 use client::api::{Problem, Replicas};
 use federation::State;
-use follower::{Progress, Writer};
+use follower::{Progress, Writer, roll_call::RollCall};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    answers::{self, doubt::Doubt},
+    answers::{self, doubt::Doubt, signers::Signers},
     places::Places,
     present::Present,
     problem::Fault,
@@ -40,6 +40,7 @@ pub(crate) struct Gateway {
     pub event_streams: Arc<Semaphore>,
     pub progress: Progress,
     pub present: Present,
+    pub roll_call: RollCall,
     pub replica_watch: ReplicaWatch,
     pub sponsor_watch: SponsorWatch,
     /// When a call was last turned away for lack of room, and why.
@@ -65,13 +66,29 @@ impl Gateway {
 
     /// What is wrong with our hold on the log, given whether the caller has reached the present.
     pub fn doubt(&self, is_present: bool) -> Doubt {
-        let (stalled_for, unconfirmed_for) = (self.progress.stalled_for(), self.present.unconfirmed_for());
+        let (stalled_for, unconfirmed_for) = (self.progress.stalled_for(), self.unconfirmed_for());
         // Polls can show the present while the log stands still, but then nothing is accepted.
         let lags = stalled_for.is_some() || unconfirmed_for.is_none() && !(is_present && self.is_caught_up());
         let mut unbounded = self.replica_watch.with_unbounded_disks();
         unbounded.extend(self.disk_alarm.is_raised().then(|| "this gateway".into()));
-        let silent = self.progress.silent_members();
+        let (roll, newest) = (self.roll_call.recent(), self.progress.newest());
+        let cards = newest.confirmers().flat_map(|committee| &committee.members);
+        let silent =
+            cards.filter(|it| roll.silent.contains(&it.identity)).map(|it| it.name.clone()).collect();
         Doubt { lags, stalled_for, unconfirmed_for, silent, unbounded, cause: self.progress.doubt() }
+    }
+
+    /// For how long the members have confirmed nothing. If that began before our start, only the log's own time can tell.
+    pub fn unconfirmed_for(&self) -> Option<Duration> {
+        let (seen, view) = (self.present.unconfirmed_for()?, self.view());
+        let is_last_confirmed = view.is_confirmed() && view.state.position() >= self.progress.confirmed();
+        let logged = Duration::from_millis(self.progress.newest().uptime().since(view.state.uptime()));
+        Some(if !view.started && is_last_confirmed { seen.max(logged) } else { seen })
+    }
+
+    /// Who can sign, by this state and the last polls.
+    pub fn signers(&self, state: &State) -> Signers {
+        Signers::new(state, &self.roll_call.recent())
     }
 
     /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed
@@ -118,7 +135,12 @@ impl Gateway {
         let problem =
             if is_unconfirmed { Fault::Unconfirmed } else { fault }.at(self.view().state.position());
         if problem.is_shed() || matches!(&*problem.code, "awaiting_signatures" | "limited") {
-            *self.last_shed.lock() = Some((Instant::now(), problem.detail.clone()));
+            // The detail speaks to one client, and the verdict to operators.
+            let why = match &*problem.code {
+                "limited" => "the outflow limit leaves some accounts too little for now",
+                _ => &problem.detail,
+            };
+            *self.last_shed.lock() = Some((Instant::now(), why.into()));
         }
         problem
     }

@@ -5,7 +5,9 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use client::{
     Client,
-    api::{self, Alarm, Health, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff},
+    api::{
+        self, Alarm, Health, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff, Trouble,
+    },
     words::{cover, date, names, sat, span, word},
 };
 use federation::bequests::KeyState;
@@ -95,8 +97,11 @@ impl fmt::Display for Status {
         let none = if status.caught_up { "no address yet" } else { "address unknown" };
         let address = status.deposit_address.as_deref().unwrap_or(none);
         writeln!(f, "Deposits\t{address}; {} held", reserves.held.count)?;
-        let accepted =
+        let mut accepted =
             format!("{} accepted, {} not yet settled", status.next_sequence, reserves.unsettled.count);
+        if reserves.undone.count > 0 {
+            accepted += &format!(", {} UNPAID since a reorganisation", reserves.undone.count);
+        }
         match status.deferral {
             Some(reason) => writeln!(f, "Withdrawals\t{accepted}; TURNED AWAY: {reason}")?,
             None => writeln!(f, "Withdrawals\t{accepted}")?,
@@ -232,15 +237,23 @@ fn write_member(f: &mut fmt::Formatter<'_>, member: &Member, is_held_up: bool) -
     let epochs = member.epochs.iter().map(Epoch::to_string).collect::<Vec<_>>().join(",");
     let tip = member.tip.map_or("-".into(), |tip| tip.to_string());
     let heard = member.last_report_age_ms.map_or("never".into(), |ms| format!("{} ago", span(ms)));
-    let problem = match (member.present, member.proven == member.epochs) {
+    let unlinked = format!("no link from {}", member.no_link_from.join(", "));
+    let problem = match member.trouble {
         _ if member.state_differs => "STATE DIFFERS",
-        (false, _) if is_held_up => "runs, but posts nothing until enough signers do",
-        (false, _) => "absent",
+        _ if !member.present && is_held_up => "runs, but posts nothing until enough signers do",
+        Some(Trouble::Starting) => "runs, but has not caught up",
+        Some(Trouble::Absent) => "absent",
+        Some(Trouble::NoShare) => "CANNOT SIGN: it lacks its share",
+        Some(Trouble::Unreached) => "CANNOT SIGN: its peers do not reach it",
+        Some(Trouble::Ledger) => "CANNOT SIGN: its Bitcoin node is down, behind or on another chain",
+        // An earlier release names no trouble.
+        _ if !member.present => "absent",
         _ if member.able != member.proven => {
             "CANNOT SIGN: it lacks its share, its peers do not reach it, or its ledger node is down or behind"
         }
-        (true, false) => "no proven share",
-        (true, true) => "-",
+        _ if member.proven != member.epochs => "no proven share",
+        _ if !member.no_link_from.is_empty() => &unlinked,
+        _ => "-",
     };
     writeln!(f, "{}\t{epochs}\t{tip}\t{heard}\t{problem}", member.name)
 }

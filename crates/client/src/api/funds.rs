@@ -118,12 +118,16 @@ pub struct Reserves {
     pub balances: Amount,
     /// Withdrawals that are accepted and not settled.
     pub unsettled: Tally,
+    /// Payments that had settled, and that a deep reorganisation has undone. They are unpaid until the same payouts settle again.
+    /// Their coins are no assets meanwhile, so they are not among the liabilities.
+    #[serde(default)]
+    pub undone: Tally,
     /// Held deposits.
     pub held: Tally,
     /// Deposits under forfeited keys, or in abandoned moves. They are neither assets nor liabilities, and `held` leaves them out.
     #[serde(default)]
     pub lost: Tally,
-    /// The sum of those three.
+    /// The sum of `balances`, `unsettled` and `held`.
     #[schema(value_type = u64)]
     pub liabilities: Amount,
     /// What is the federation's own, and pays ledger fees.
@@ -171,6 +175,7 @@ impl Reserves {
             state: state.epoch(epoch).map(|record| state.epoch_state(record)),
             holdings,
         });
+        let undone = state.vault().flights().filter(|it| it.orphaned).flat_map(|it| &it.planned.payments);
         Self {
             position: state.position(),
             caught_up,
@@ -179,6 +184,7 @@ impl Reserves {
             young: books.young(),
             balances: books.balances,
             unsettled: books.unsettled,
+            undone: undone.map(|payment| payment.amount).collect(),
             held: books.held,
             lost: books.lost,
             liabilities: books.liabilities(),

@@ -148,9 +148,15 @@ pub struct Member {
     pub epochs: Vec<Epoch>,
     /// Those in which it has proven its share.
     pub proven: Vec<Epoch>,
-    /// Those for which it can sign now: it is also present, and says that it holds the share, that its peers reach it, and
-    /// that its ledger node keeps up.
+    /// Those for which it can sign now: it is also present, answers polls, and says that it holds the share, that its peers
+    /// reach it, and that its ledger node keeps up.
     pub able: Vec<Epoch>,
+    /// Why it cannot sign for the first of its other `epochs`, if it has any.
+    #[serde(default)]
+    pub trouble: Option<Trouble>,
+    /// The able members that it says have no link to it.
+    #[serde(default)]
+    pub no_link_from: Vec<String>,
     /// Whether it is in the running ceremony.
     pub in_ceremony: bool,
     /// Whether it has reported within `presence_ms`, and its state does not differ.
@@ -175,6 +181,29 @@ pub struct Member {
     pub signer_switch_off: SwitchOff,
     /// Why.
     pub signer_switch_off_reason: String,
+}
+
+/// Why a member cannot sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    /// It answers no poll, or has not reported within `presence_ms`.
+    Absent,
+    /// It runs, and has not caught up with the log.
+    Starting,
+    /// It attests another state than this gateway has.
+    StateDiffers,
+    /// It has not proven its share.
+    Unproven,
+    /// It lacks its share.
+    NoShare,
+    /// No more than half of the members that run have a link to it.
+    Unreached,
+    /// Its ledger node is down, behind or on another chain.
+    Ledger,
+    /// It does not say.
+    #[serde(other)]
+    Other,
 }
 
 /// Whether a node may be switched off, if all the others stay as they are.
@@ -202,7 +231,7 @@ pub struct KeyMargin {
     pub threshold: u16,
     /// How many can sign now.
     pub able: u16,
-    /// How many more failures it can stand. Below zero, it cannot sign.
+    /// How many more failures it can stand, so that one member is left with links to a threshold. Below zero, it cannot sign.
     pub margin: i32,
     /// The members that are not able.
     pub missing: Vec<String>,

@@ -42,6 +42,9 @@ pub struct Health {
     pub signer_margin: Option<i32>,
     /// The signers that are known to be absent, or unable to sign.
     pub missing_signers: Vec<String>,
+    /// Those of them that run.
+    #[serde(default)]
+    pub unable_signers: Vec<String>,
 }
 
 /// How well the federation is.

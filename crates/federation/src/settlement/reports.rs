@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bitcoin::BlockHash;
 use serde::{Deserialize, Serialize};
 
-use super::{Summary, Watched};
+use super::{MAX_NOTES, Summary, Watched};
 use crate::{
     Committee, Epoch, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
     sheets::SheetName, units::median,
@@ -67,7 +67,7 @@ pub struct Report {
     /// The sheet that its state wanted named: [`State::sheet_for`].
     pub sheet: Option<SheetName>,
     /// Its unretired epochs that cannot count on it now: it lacks its share, the other members do not reach it, or its
-    /// ledger node does not keep up.
+    /// ledger node does not keep up. [Notes](super::Troubles) follow them.
     pub unable: Vec<Epoch>,
     /// The block that its node has at the agreed height, however shallow, if that is not the agreed one. No rule reads
     /// this: it shows other members whether their own nodes have followed a reorganisation, or have strayed.
@@ -118,7 +118,7 @@ impl State {
     pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {
         let plausible = report.position < self.position
             && report.blocks.len() <= MAX_REPORT_BLOCKS
-            && report.unable.len() <= self.epochs().count()
+            && report.unable.len() <= self.epochs().count() + MAX_NOTES
             && is_well_formed(&report.stuck);
         if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
             self.wake_if_early(author, report);

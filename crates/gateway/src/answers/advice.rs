@@ -1,5 +1,7 @@
 //! Each alarm in a few words, and the first thing to do about it. docs/runbook.md has the rest.
 
+use super::signers::Signers;
+
 const BRING_BACK: &str = "Have their operators start those signers, and run `custody config check signer signer.toml`. Switch off no other.";
 const TOP_UP: &str = "Top up the reserve: `custody account deposit --reserve` says how.";
 
@@ -44,6 +46,15 @@ const ALL: &[(&str, &str, &str)] = &[
 ];
 
 /// The title and the advice of the alarm with this code.
-pub(super) fn of(code: &str) -> Option<(&'static str, &'static str)> {
-    ALL.iter().find(|row| row.0 == code).map(|&(_, title, advice)| (title, advice))
+pub(super) fn of(code: &str, signers: &Signers) -> Option<(&'static str, String)> {
+    let &(_, title, advice) = ALL.iter().find(|row| row.0 == code)?;
+    if advice != BRING_BACK {
+        return Some((title, advice.into()));
+    }
+    // It is no use to start a signer that runs.
+    let (remedies, is_any_missing) = signers.remedies();
+    Some(match is_any_missing {
+        true => (title, [&remedies[..], &[BRING_BACK]].concat().join(" ")),
+        false => (title, remedies.join(" ") + " Switch off no signer."),
+    })
 }

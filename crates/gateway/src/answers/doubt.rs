@@ -37,7 +37,8 @@ impl Doubt {
         let seconds = self.unconfirmed_for?.as_secs();
         let mut text =
             format!("The members have confirmed no block for {seconds} s, so requests and reads get 503.");
-        if let Some(cause) = &self.cause {
+        // Polls that fall short come late, so their count flickers. The roll call names the absent.
+        if let Some(cause) = self.cause.filter(|it| !matches!(it, follower::Doubt::TooFew { .. })) {
             text += &format!(" The cause: {cause}.");
         }
         for committee in state.confirmers() {

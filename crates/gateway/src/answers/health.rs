@@ -23,6 +23,8 @@ pub(crate) struct Evidence {
     /// Why the gateway has just turned a call away for lack of room, if it has.
     pub shed: Option<String>,
     pub keys: Vec<KeyMargin>,
+    /// The signers that run, and cannot sign.
+    pub unable: BTreeSet<String>,
     pub replicas: Replicas,
     pub sponsors: Vec<SponsorWallet>,
 }
@@ -32,6 +34,7 @@ impl Evidence {
         let ((level, title, cause, advice), (requests, requests_reason)) = (self.finding(), self.intake());
         let margin = self.keys.iter().map(|key| key.margin).min();
         let missing: BTreeSet<_> = match self.doubt.unconfirmed_for {
+            _ if self.doubt.lags => BTreeSet::new(),
             Some(_) => self.doubt.silent.iter().collect(),
             None => self.keys.iter().flat_map(|key| &key.missing).collect(),
         };
@@ -44,7 +47,8 @@ impl Evidence {
             requests_reason,
             // Signers stop confirming at once, and count as absent only later.
             signer_margin: margin.filter(|margin| self.doubt.is_none() || !self.doubt.lags && *margin < 0),
-            missing_signers: missing.into_iter().filter(|_| !self.doubt.lags).cloned().collect(),
+            unable_signers: self.unable.iter().filter(|name| missing.contains(name)).cloned().collect(),
+            missing_signers: missing.into_iter().cloned().collect(),
         }
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod overview;
 pub(crate) mod replicas;
 mod retired;
 pub(crate) mod rotation;
+pub(crate) mod signers;
 mod stalls;
 pub(crate) mod status;
 

@@ -11,15 +11,15 @@ use federation::{
     governance::{Action, OpenMotion},
 };
 
-use super::{members, names};
+use super::{names, signers::Signers};
 use crate::view::View;
 
 /// A ceremony outranks a motion, so that no lone custodian can hide a handover behind a proposal.
-pub(crate) fn rotation(state: &State) -> Option<Rotation> {
-    started_rotation(state).or_else(|| proposed_rotation(state))
+pub(crate) fn rotation(state: &State, signers: &Signers) -> Option<Rotation> {
+    started_rotation(state, signers).or_else(|| proposed_rotation(state))
 }
 
-fn started_rotation(state: &State) -> Option<Rotation> {
+fn started_rotation(state: &State, signers: &Signers) -> Option<Rotation> {
     let ceremony = state.newest_ceremony();
     let awaited = names(&ceremony.committee, |member| ceremony.awaits(member));
     let (phase, awaited) = match ceremony.phase {
@@ -30,7 +30,8 @@ fn started_rotation(state: &State) -> Option<Rotation> {
         Phase::Activated { .. } => {
             let newest = outgoing(state).last()?;
             let in_grace = state.epoch_state(newest) == EpochState::Grace;
-            let frozen = outgoing(state).map(|old| members::margin(state, old)).filter(|key| key.margin < 0);
+            let frozen =
+                signers.margins().into_iter().filter(|key| key.epoch < ceremony.epoch && key.margin < 0);
             let missing: BTreeSet<String> = frozen.flat_map(|key| key.missing).collect();
             (
                 if in_grace { RotationPhase::Grace } else { RotationPhase::Sweeping },

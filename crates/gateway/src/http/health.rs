@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use client::api::{AlarmQuery, Alarms, Overview, Problem};
+use client::api::{AlarmQuery, Alarms, Overview, Problem, Trouble};
 
 use super::{Shared, extract::Query};
 use crate::{
-    answers::{alarms, doubt::Doubt, health::Evidence, members, overview::known},
+    answers::{alarms, doubt::Doubt, health::Evidence, overview::known, signers::Signers},
     problem::Fault,
     shared::Gateway,
     view::View,
@@ -26,7 +26,7 @@ pub(super) async fn alarms(
         return Err(gateway.problem(Fault::CatchingUp));
     }
     let read = move |view: &View| {
-        let evidence = evidence(&gateway, view, &state, doubt);
+        let evidence = evidence(&gateway, view, &state, &gateway.signers(&state), doubt);
         Alarms {
             position: state.position(),
             caught_up,
@@ -44,17 +44,17 @@ pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
     let (view, doubt) = (gateway.view(), gateway.doubt(is_present));
     let read = move |view: &View| {
         let (state, caught_up) = (&view.state, doubt.is_none());
-        let mut evidence = evidence(&gateway, view, state, doubt);
+        let newest =
+            if doubt.unconfirmed_for.is_some() { gateway.state_to_diagnose() } else { Arc::clone(state) };
+        let mut evidence = evidence(&gateway, view, state, &gateway.signers(&newest), doubt);
         if let Some(alarm) = evidence.alarms.iter_mut().find(|alarm| alarm.code == "unconfirmed") {
-            let newest = gateway.state_to_diagnose();
             alarm.message = evidence.doubt.who_fails_to_confirm(&newest).unwrap_or_default();
-            evidence.keys = members::margins(&newest);
         }
         let health = evidence.health();
         let Evidence { alarms, doubt, replicas, sponsors, .. } = evidence;
         let known = (view.started || state.active().is_some() && view.is_confirmed()).then(|| {
             let waits = gateway.waits.lock().show(state, caught_up);
-            known(view, &doubt, &replicas, waits)
+            known(view, &doubt, &gateway.signers(state), &replicas, waits)
         });
         let (federation_id, position) = (*state.id(), state.position());
         Overview { federation_id, position, caught_up, health, alarms, replicas, sponsors, known }
@@ -62,14 +62,21 @@ pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
     Json(view.read(read).await)
 }
 
-fn evidence(gateway: &Gateway, view: &View, state: &federation::State, doubt: Doubt) -> Evidence {
+fn evidence(
+    gateway: &Gateway,
+    view: &View,
+    state: &federation::State,
+    signers: &Signers,
+    doubt: Doubt,
+) -> Evidence {
     let replicas = gateway.replicas();
     Evidence {
-        alarms: alarms::raised(state, &replicas, &doubt, view.started),
+        alarms: alarms::raised(state, signers, &replicas, &doubt, view.started),
         doubt,
         deferral: state.deferral(),
         shed: gateway.recent_shed(),
-        keys: members::margins(state),
+        keys: signers.margins(),
+        unable: signers.troubled(|trouble| trouble != Trouble::Absent),
         replicas,
         sponsors: gateway.sponsor_watch.seen(),
     }

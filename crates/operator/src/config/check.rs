@@ -232,7 +232,9 @@ impl Checker<'_> {
         let settled = log.as_ref().ok().map(|log| log.state().settled_height());
         match log {
             Ok(log) => {
-                let committees = log.state().serving_committees().map(|it| &**it);
+                let (state, identity) = (log.state(), keys.identity.public().into());
+                let former = state.to_bequeath(&identity).map(|epoch| &state.holders(epoch).committee);
+                let committees = former.chain(state.serving_committees()).map(|it| &**it);
                 self.checks.require("key_file", whose_signer_keys(keys, committees, "today's committees"));
             }
             Err(error) => {

@@ -7,10 +7,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::BlockHash;
-use federation::{Epoch, Height, Key, State, settlement::Report};
+use federation::{
+    Epoch, Height, Key, State,
+    settlement::{MAX_NOTES, Report, Troubles},
+};
 use serde::{Deserialize, Serialize};
 
-use super::{ceremony::Ceremonies, chain::Chain, signing::Signing, step::Step};
+use super::{ceremony::Ceremonies, chain::Chain, roles::Roles, signing::Signing, step::Step};
 use crate::Time;
 
 /// The newest block may take long to reach a sound node.
@@ -30,7 +33,9 @@ pub enum Inability {
     LedgerBehind,
     #[error("its ledger node has not given it the blocks up to its tip, or not yet")]
     BlocksUnread,
-    #[error("its ledger node has another chain than the one that the members have agreed on")]
+    #[error(
+        "its ledger node has another chain than the one that the members have agreed on, or than too many of them have"
+    )]
     OtherChain,
 }
 
@@ -41,6 +46,8 @@ pub(crate) struct LedgerCheck {
     vouched_tip: Height,
     /// The block that a sound node has at the agreed height, if the log shows that.
     expected: Option<BlockHash>,
+    /// The blocks that present members have reported at the next height, and how many of those members may lie.
+    next: (Vec<BlockHash>, usize),
     /// Whether the node was found on another chain. That stands until it shows the expected block.
     has_strayed: bool,
     /// When the goal was set, and its height.
@@ -54,6 +61,7 @@ impl Default for LedgerCheck {
         Self {
             vouched_tip: Height(0),
             expected: None,
+            next: (Vec::new(), 0),
             has_strayed: false,
             goal: None,
             fault: Some(Inability::LedgerDown),
@@ -77,6 +85,10 @@ impl LedgerCheck {
         tips.sort_unstable();
         self.vouched_tip = tips.into_iter().nth_back(committee.max_faulty()).unwrap_or_default();
         self.expected = common_replacement(&reports, committee.max_faulty()).or(state.agreed_hash());
+        let next = reports
+            .iter()
+            .filter_map(|it| it.blocks.iter().find(|it| it.height == state.agreed_height() + 1));
+        self.next = (next.map(|block| block.hash).collect(), committee.max_faulty());
     }
 
     pub fn reconcile(&mut self, step: &Step, chain: &Chain) {
@@ -104,6 +116,12 @@ impl LedgerCheck {
 
     /// None if we cannot tell, as while a reorganisation has left our chain below the agreed height.
     fn is_on_another_chain(&self, state: &State, chain: &Chain) -> Option<bool> {
+        // Agreement stops at a fork, so both branches have the agreed block. Ours can never settle against so many.
+        let (reported, max_faulty) = &self.next;
+        let is_outvoted = |ours| reported.iter().filter(|hash| **hash != ours).count() > *max_faulty;
+        if chain.summary(state.agreed_height() + 1).is_some_and(|ours| is_outvoted(ours.hash)) {
+            return Some(true);
+        }
         Some(chain.summary(state.agreed_height())?.hash != self.expected?)
     }
 }
@@ -117,7 +135,7 @@ fn common_replacement(reports: &[&Report], max_faulty: usize) -> Option<BlockHas
     counts.into_iter().find(|(_, count)| *count > max_faulty.max(reports.len() / 2)).map(|(hash, _)| hash)
 }
 
-/// Our unretired epochs that cannot count on us, oldest first.
+/// Our epochs that cannot count on us: those whose keys we have yet to bequeath, and then the unretired ones.
 pub(crate) fn inabilities(
     state: &State,
     me: &Key,
@@ -125,20 +143,61 @@ pub(crate) fn inabilities(
     signing: &Signing,
     ledger: &LedgerCheck,
 ) -> Vec<(Epoch, Inability)> {
+    // Such a share is derived only while its bequest runs.
+    let is_sealed = |epoch: &Epoch| {
+        let ours = state.holders(*epoch).committee.members.iter().find(|card| card.identity == *me);
+        ours.is_some_and(|card| !ceremonies.has_encryption_key(&card.encryption))
+    };
+    let sealed = state.to_bequeath(me).filter(is_sealed).map(|epoch| (epoch, Inability::NoShare));
+    let seats = seats(state, me, ceremonies, signing, ledger);
+    sealed.chain(seats.into_iter().filter_map(|(epoch, why, _)| Some((epoch, why?)))).collect()
+}
+
+/// A report's `unable`, with its notes.
+pub(crate) fn to_report(
+    state: &State,
+    me: &Key,
+    ceremonies: &Ceremonies,
+    signing: &Signing,
+    ledger: &LedgerCheck,
+    roles: &Roles,
+) -> Vec<Epoch> {
+    let mut seats = seats(state, me, ceremonies, signing, ledger);
+    // A link whose packets are dropped stays open until TCP gives up. Our pings show it sooner.
+    seats.iter_mut().for_each(|(epoch, _, troubles)| troubles.unlinked.extend(roles.missed(state, *epoch)));
+    let notes = seats.iter().flat_map(|(epoch, _, troubles)| troubles.notes(*epoch)).take(MAX_NOTES);
+    seats.iter().filter_map(|(epoch, why, _)| why.map(|_| *epoch)).chain(notes).collect()
+}
+
+/// Our unretired epochs, oldest first, each with why it cannot count on us, if so, and all that is amiss.
+fn seats(
+    state: &State,
+    me: &Key,
+    ceremonies: &Ceremonies,
+    signing: &Signing,
+    ledger: &LedgerCheck,
+) -> Vec<(Epoch, Option<Inability>, Troubles)> {
     let callers = signing.callers();
     let ours = state.unretired_epochs().filter(|record| record.committee.member(me).is_some());
-    ours.filter_map(|record| {
+    ours.map(|record| {
         // A majority of those present, so that neither liars nor absentees can make a sound member look cut off.
-        let members = record.committee.members.iter().map(|card| &card.identity);
-        let (linked, unlinked): (Vec<&Key>, Vec<_>) =
-            members.filter(|it| *it == me || state.is_present(it)).partition(|it| callers.contains(it));
-        if !ceremonies.holds_share(record.ceremony) {
-            Some((record.epoch, Inability::NoShare))
+        let present =
+            record.committee.iter().filter(|(_, it)| it.identity == *me || state.is_present(&it.identity));
+        let (linked, unlinked): (Vec<_>, Vec<_>) =
+            present.partition(|(_, it)| callers.contains(&it.identity));
+        let troubles = Troubles {
+            lacks_share: !ceremonies.holds_share(record.ceremony),
+            has_ledger_fault: ledger.fault.is_some(),
+            unlinked: unlinked.iter().map(|(seat, _)| *seat).collect(),
+        };
+        let why = if troubles.lacks_share {
+            Some(Inability::NoShare)
         } else if linked.len() <= unlinked.len() {
-            Some((record.epoch, Inability::Unreached))
+            Some(Inability::Unreached)
         } else {
-            ledger.fault.map(|fault| (record.epoch, fault))
-        }
+            ledger.fault
+        };
+        (record.epoch, why, troubles)
     })
     .collect()
 }

@@ -82,12 +82,16 @@ impl Roles {
 
     /// Whether one of our fellow members does not answer, although the log calls it present.
     pub fn misses_a_member(&self, state: &federation::State) -> bool {
-        let mut committees =
-            self.epochs.iter().filter_map(|(epoch, role)| Some((state.epoch(*epoch)?, &role.pace)));
-        committees.any(|(record, pace)| {
-            let mut silent = pace.members().filter(|member| pace.is_silent(*member, MISSED_AFTER));
-            silent.any(|member| state.is_present(&record.committee.card(member).identity))
-        })
+        self.epochs.keys().any(|epoch| !self.missed(state, *epoch).is_empty())
+    }
+
+    /// All such members of this epoch.
+    pub fn missed(&self, state: &federation::State, epoch: Epoch) -> Vec<MemberIndex> {
+        let Some((record, Role { pace, .. })) = state.epoch(epoch).zip(self.epochs.get(&epoch)) else {
+            return Vec::new();
+        };
+        let silent = pace.members().filter(|member| pace.is_silent(*member, MISSED_AFTER));
+        silent.filter(|member| state.is_present(&record.committee.card(*member).identity)).collect()
     }
 
     /// Our best rank in any epoch.

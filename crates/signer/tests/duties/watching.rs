@@ -196,6 +196,25 @@ fn a_member_that_its_peers_do_not_reach_counts_toward_no_margin_and_only_it() {
     world.run_until("its links", |world| able(world) == [true, true, true, false]);
 }
 
+#[test]
+fn a_cut_between_two_members_is_reported_by_both_until_it_is_mended() {
+    let unlinked = |world: &World| {
+        let report = |node: &Node| world.state.heard(&node.card.identity).unwrap().report.clone();
+        let seats =
+            |node| report(node).troubles(federation::Epoch(0)).unlinked.iter().map(|it| it.0).collect();
+        world.net.nodes.iter().map(seats).collect::<Vec<Vec<_>>>()
+    };
+    let mut world = World::funded(4, 4, 100);
+    world.net.reaches = |a, b| (a.min(b), a.max(b)) != (1, 2);
+    world.net.restart(1);
+    assert_settles(&mut world);
+    assert_eq!((able(&world), unlinked(&world)), (vec![true; 4], vec![vec![], vec![2], vec![1], vec![]]));
+
+    world.net.reaches = |_, _| true;
+    world.net.restart(1);
+    world.run_until("the link", |world| unlinked(world).iter().all(Vec::is_empty));
+}
+
 type Fault = fn(&mut Node);
 
 /// The ways in which a ledger node fails, each with what its signer then tells its operator.
@@ -265,14 +284,17 @@ fn a_member_whose_ledger_node_has_another_chain_counts_toward_no_margin() {
 }
 
 #[test]
-#[should_panic(expected = "nothing settles, and all count")]
-fn known_bug_435_two_camps_of_ledger_nodes_do_not_both_count_toward_the_margin() {
+fn two_camps_of_ledger_nodes_do_not_both_count_toward_the_margin() {
     let mut world = World::funded(4, 4, 100);
     let fork = world.ledger.chain().height() + 1;
     (2..4).for_each(|node| world.net.nodes[node].branches_at = Some(fork));
     world.run_for(ms(world.state.params().presence_ms + 3_000));
     assert!(world.state.agreed_height().0 < u64::from(fork) && world.ledger.chain().height() > fork + 6);
-    assert_ne!(able(&world), [true; 4], "nothing settles, and all count");
+    assert_eq!(able(&world), [false; 4], "neither camp can settle");
+
+    world.net.nodes.iter_mut().for_each(|node| node.branches_at = None);
+    world.ledger.mine(world.now_us());
+    world.run_until("their return", |world| able(world) == [true; 4]);
 }
 
 /// Stops the mining, and replaces the agreed block and all after it with a branch of this many blocks.

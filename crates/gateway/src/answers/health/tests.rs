@@ -4,7 +4,7 @@ use federation::{Epoch, Key, Position, epochs::EpochState};
 
 use super::*;
 use crate::{
-    answers::{advice, alarms},
+    answers::{advice, alarms, signers::Signers},
     testing,
 };
 
@@ -28,6 +28,7 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
         deferral: None,
         shed: None,
         keys: vec![KeyMargin { epoch, state, members: 7, threshold: 5, able: 7, margin: 2, missing }],
+        unable: BTreeSet::new(),
         replicas: Replicas {
             position: Position(1),
             items,
@@ -41,9 +42,13 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
         sponsors: Vec::new(),
     };
     change(&mut it);
-    let raised = alarms::raised(&testing::state(0, &[]), &it.replicas, &it.doubt, false);
+    let raised = alarms::raised(&testing::state(0, &[]), &no_signers(), &it.replicas, &it.doubt, false);
     it.alarms.splice(..0, raised);
     it.health()
+}
+
+fn no_signers() -> Signers {
+    Signers::new(&testing::state(0, &[]), &Default::default())
 }
 
 fn gist(health: Health) -> (HealthLevel, Intake, Option<i32>) {
@@ -83,7 +88,8 @@ fn whatever_turns_requests_away_shows_even_without_an_alarm() {
 fn founders_are_not_told_to_fill_a_reserve_that_has_no_address() {
     let health = after(|it| {
         let state = testing::state(0, &[(Key([1; 32]), 1_000)]);
-        (it.alarms, it.deferral) = (alarms::raised(&state, &it.replicas, &it.doubt, true), state.deferral());
+        (it.alarms, it.deferral) =
+            (alarms::raised(&state, &no_signers(), &it.replicas, &it.doubt, true), state.deferral());
         assert_eq!(it.alarms[0].code, "reserve_low");
     });
     assert_eq!(health.title, "Being founded");
@@ -101,8 +107,8 @@ fn the_margin_is_that_of_the_weakest_key() {
 fn every_alarm_says_what_to_do() {
     after(|it| {
         let state = testing::state(0, &[]);
-        for (code, ..) in alarms::check(&state, &state.books(), &it.replicas, &it.doubt) {
-            assert!(advice::of(code).is_some(), "{code} has no row in advice.rs");
+        for (code, ..) in alarms::check(&state, &state.books(), &no_signers(), &it.replicas, &it.doubt) {
+            assert!(advice::of(code, &no_signers()).is_some(), "{code} has no row in advice.rs");
         }
     });
 }

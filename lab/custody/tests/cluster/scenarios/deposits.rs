@@ -7,6 +7,7 @@ use bitcoin::{Amount, OutPoint, TxOut};
 use client::api::{DepositStatus, SwitchOff, WithdrawalStatus};
 use federation::{Epoch, deposits::HoldReason, settlement::Memo};
 use harness::{Answer, Options};
+use keys::{KeyFile, Passphrase, SignerKeys, WorkFactor};
 use ledger::Wallet;
 use ledger::sim::nobody;
 
@@ -125,4 +126,40 @@ async fn operators_of_a_retired_key_are_told_to_stay_until_it_is_inherited() -> 
     scenario.kill(&["s2", "s3", "s4"]).await?;
     scenario.listed_as(coin, |deposit| deposit.releasable).await?;
     scenario.finish().await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_members_backup_that_cannot_bequeath_passes_no_check() -> Result<()> {
+    let options = with_spares(4).with("grace_blocks", 300);
+    let scenario = Scenario::idle(harness::Devnet::temporary(crate::CUSTODY, &options).await?).await?;
+    let devnet = &scenario.devnet;
+    scenario.recorder.hand_over_without(devnet, "s5-s8", &["s1", "s2"]).await?;
+    let (file, newest) = (devnet.dir().join("s1/node.key"), devnet.dir().join("s1/newest"));
+    let passphrase = Passphrase::find(Some(&devnet.dir().join("s1/passphrase")), &file)?;
+    let identity = SignerKeys::open(&file, &passphrase)?.identity;
+    std::fs::rename(&file, &newest)?;
+    SignerKeys { identity, ..SignerKeys::generate() }.create(&file, &passphrase, WorkFactor::DEVNET)?;
+
+    let check = || {
+        tokio::task::block_in_place(|| {
+            devnet.custody(&["config", "check", "signer", "s1/config.toml"]).output()
+        })
+    };
+    let refusal = check()?;
+    let said = String::from_utf8_lossy(&refusal.stdout);
+    assert!(!refusal.status.success() && said.contains("restore its newest backup"), "{refusal:?}");
+    devnet.start("s1").await?;
+    let (http, url) = (reqwest::Client::builder().no_proxy().build()?, devnet.node("s1")?.url() + "/readyz");
+    let says_so = async || {
+        let Ok(answer) = http.get(&url).send().await else { return Ok(None) };
+        let is_unready = !answer.status().is_success();
+        Ok((is_unready && answer.text().await?.contains("key file is older than its card")).then_some(()))
+    };
+    super::eventually("its /readyz", says_so).await?;
+
+    devnet.kill("s1").await?;
+    std::fs::rename(&newest, &file)?;
+    assert!(check()?.status.success());
+    devnet.start("s1").await?;
+    scenario.assert_may_leave("s1").await
 }
