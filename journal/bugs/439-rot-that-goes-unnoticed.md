@@ -1,14 +1,20 @@
 # 439. Some rot goes unnoticed
 
-**Status:** open.
+**Status:** partly fixed.
 
-**Found** by reading, while mending bugs 340 to 367. A tester then staged the first, once, as XD2: with 20 synced batches zeroed, `cut stop` named an earlier block and raised no doubt. The bytes alone cannot tell that from one torn batch, so the fix to try is a second record of the synced length.
+**Found** by reading, while mending bugs 340 to 367. A tester then staged the first case, once, as XD2: with 20 synced batches zeroed, `cut stop` named an earlier block and raised no doubt.
 
-- Rot that shortens a signer's open file, or zeroes sectors of its last batch, looks like a torn write. That signer then counts as one with an old disk.
+**Cause.** The bytes alone cannot tell a shortened or blanked end of a signer's records from a torn write.
+
+**Fix.** After each sync a signer notes its anchor in `records/synced`. Records that end before the note count as rotted. See [entry 105](../105-what-counts-as-confirmed.md).
+
+**Test.** `synced_batches_that_are_zeroed_or_cut_off_raise_a_doubt`. It replaces the expected failure, whose planted bytes had no note.
+
+**Left,** with no test:
+
+- The note is not synced, so rot in the last seconds before a power cut can still pass for a torn write.
 - A lost sector hides the rest of a signer's file, up to 16 MB. The bytes are kept, but only replicas can bring those blocks back.
 - A replica reports its own segment as held without reading it again, and never mends it. An archive's file is read again only every 30 days.
 - Replicas that share one store count as several copies.
 
-**Test.** `known_bug_439_zeros_in_the_place_of_many_synced_batches_raise_a_doubt`.
-
-**Cost.** Nothing yet.
+**Cost.** One small write for each sync, not measured.

@@ -6,8 +6,6 @@
 
 | Ids | What happens |
 |---|---|
-| F6 | A node waits for ever for a silent address. |
-| O5, O6, O9 | The guide's steps fail after a change of passphrase, a renewal, or a cut beside an archive. |
 | W3, W5, Y5 | A payout stays unmined or unsigned. |
 | W13 | Requests are deferred long after a spike in fees. |
 | W2 | A handover stops. |

@@ -242,12 +242,12 @@ The costs here are summaries, and most have not been measured.
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
 | 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
 | 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | fixed | If holders have left, the shortfall shows only after their first bequest's deadline. |
-| 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | open | Nothing yet. |
+| 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | partly fixed | One small write for each sync, not measured. |
 | 440 | [Hangs and wrong answers that outside testers showed, and that nobody has worked on yet](440-what-outside-testers-left-open.md) | open | Nothing yet. |
-| 441 | [`may-leave` frees a former signer when replicas go silent](441-silent-replicas-free-a-former-signer.md) | open | Nothing yet. |
+| 441 | [`may-leave` freed a former signer when replicas went silent](441-silent-replicas-free-a-former-signer.md) | fixed | A leaver waits while a needed holder is silent. |
 | 442 | [A motion was called void on unconfirmed blocks, so a debt was paid twice](442-void-on-unconfirmed-blocks.md) | fixed | A refusal waits a moment for the members. |
 | 443 | [A motion that rules 3 called void can be carried after the upgrade](443-a-void-motion-outlives-the-upgrade.md) | fixed | Motions that are open at an upgrade must be made anew. |
-| 444 | [A cut that drops an unconfirmed upgrade stops service](444-a-cut-that-drops-an-upgrade.md) | open | Nothing yet. |
+| 444 | [A cut that drops an unconfirmed upgrade stops service](444-a-cut-that-drops-an-upgrade.md) | partly fixed | A node exits if the earlier release is missing, or refuses the approved file. |
 | 445 | [Two tests of forks each failed once on a very busy host, and some checks are milder](445-two-fork-tests-failed-on-a-busy-host.md) | open | Nothing yet. |
 | 446 | [Steady load kept out a withdrawal in parts](446-steady-load-keeps-parts-out.md) | fixed | A payout can wait behind a full queue and one set of parts. |
 | 447 | [Without estimates, the fee rate stayed at the highest floor](447-the-rate-stayed-at-the-highest-floor.md) | fixed | None known. |
@@ -291,6 +291,13 @@ The costs here are summaries, and most have not been measured.
 | 569 | [A lie in a bequest raised no alarm](569-a-lie-in-a-bequest-raised-no-alarm.md) | fixed | Nothing. |
 | 570 | [A restarted gateway misread an outage](570-a-restarted-gateway-misread-an-outage.md) | fixed | The age runs from the last block that the log shows confirmed, so it can be too high by the time between two reports. |
 | 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
+| 511 | [Unconfirmed segments were archived and pruned, and a restore could refuse the right cut](511-unconfirmed-segments-are-archived.md) | fixed | `log archive` replays the log from the newest bookmark, and fails while too few signers run, although it saves what it can. |
+| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
+| 520 | [Damage in a cut's file, or in an archive beside it, was handled wrongly](520-damage-in-a-cuts-file.md) | fixed | A cut's steps read up to two more segments. |
+| 521 | [A name's second address was never tried if the first was silent](521-a-silent-address-hid-the-next.md) | fixed | A slow link may open a second connection, which is dropped. |
+| 522 | [The guide's change of passphrase locked the replica and the sponsor out](522-a-new-passphrase-locked-other-nodes-out.md) | fixed | Nothing. |
+| 523 | [After the yearly renewal, the documents' commands failed](523-commands-failed-after-a-renewal.md) | fixed | One more restart of the signer. |
+| 524 | [Once anything was archived, step 5 of a cut failed on new replicas](524-a-cuts-bookmark-was-not-named.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

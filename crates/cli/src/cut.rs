@@ -203,7 +203,8 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
         Command::Install { cut, start } => {
             let file = cut::install(&start.federation(&cut, &passphrase)?, &cut)?;
             let text = format!(
-                "Installed as {}. Keep it for good, and back it up with the genesis file.",
+                "Installed as {}. Keep it for good, and back it up with the genesis file. A new machine needs any folder \
+                 `bookmarks` beside them too.",
                 file.display()
             );
             format.print_as(&json!({ "file": file }), text)

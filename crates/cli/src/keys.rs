@@ -20,7 +20,7 @@ Examples:
   custody keys new signer --out signer.key
   custody keys show signer.key
   custody keys renew --card alice.card --endpoint alice.example:7110 --out signer-2
-  custody keys passphrase signer.key")]
+  custody keys passphrase *.key")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -61,9 +61,11 @@ enum Command {
         #[command(flatten)]
         cost: Cost,
     },
-    /// Change a key file's passphrase. Copies of the file still open with the old one.
+    /// Change the passphrase of key files. Copies of them still open with the old one.
     Passphrase {
-        file: PathBuf,
+        /// All that share the passphrase, as the nodes of one folder do.
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
         #[command(flatten)]
         next: NewPassphraseFile,
     },
@@ -136,16 +138,43 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
             let new = Passphrase::choose_next(next.file.as_deref(), &renewal.key_file())?;
             return format.print(&renewal.write(&new, next.file.as_deref(), cost.work_factor)?);
         }
-        Command::Passphrase { file, next } => {
-            let old = Passphrase::find(passphrase.path(), &file)?;
-            // Nobody should type a new passphrase twice, only to hear that the old one was wrong.
-            let keys = AnyKeys::open(&file, &old)?;
-            keys::change_passphrase(&file, &old, &Passphrase::choose_next(next.file.as_deref(), &file)?)?;
-            eprintln!("Back up {} again, and give its node the new passphrase.", file.display());
-            keys
+        Command::Passphrase { files, next } => {
+            let old = Passphrase::find(passphrase.path(), &files[0])?;
+            return change_passphrase(&files, &old, next.file.as_deref())?
+                .iter()
+                .try_for_each(|keys| print_public(keys, format));
         }
     };
     print_public(&keys, format)
+}
+
+/// It changes none unless each opens. One that has the new passphrase already is passed over, so a run that was cut short can be repeated.
+fn change_passphrase(
+    files: &[PathBuf],
+    old: &Passphrase,
+    next: Option<&Path>,
+) -> anyhow::Result<Vec<AnyKeys>> {
+    let mut opened = Vec::from_iter(files.iter().map(|file| AnyKeys::open(file, old)));
+    // Nobody should type a new passphrase twice, only to hear that the old one was wrong.
+    if opened.iter().all(Result::is_err) {
+        opened.remove(0)?;
+    }
+    let new = Passphrase::choose_next(next, &files[0])?;
+    let due = Vec::from_iter(files.iter().zip(&opened).filter(|it| it.1.is_ok()).map(|it| it.0));
+    let keys = files.iter().zip(opened).map(|(file, keys)| keys.or_else(|_| AnyKeys::open(file, &new)));
+    let keys = keys.collect::<Result<_, _>>()?;
+    for file in due {
+        keys::change_passphrase(file, old, &new)?;
+        eprintln!("Back up {} again, and give its node the new passphrase.", file.display());
+    }
+    let beside = operator::setup::NODE_KEYS.map(|name| files[0].with_file_name(name));
+    for file in beside.iter().filter(|file| !files.contains(file) && AnyKeys::open(file, old).is_ok()) {
+        eprintln!(
+            "WARNING: {} still has the old passphrase. The nodes of one folder share a sealed one, so change this too.",
+            file.display()
+        );
+    }
+    Ok(keys)
 }
 
 pub fn print_public(keys: &AnyKeys, format: Format) -> anyhow::Result<()> {

@@ -86,7 +86,8 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Export { common, out, until } => export(common, &out, until.map(Position)).await,
         Command::Archive { common: Common { genesis, format }, from, signer_data } => {
-            let saved = Federation::load(genesis)?.archive_beside(from, signer_data.as_deref()).await?;
+            let saved =
+                Federation::load(genesis)?.archive_to_the_present(from, signer_data.as_deref()).await?;
             let which = if from > 0 { format!(" from volume {from} on") } else { String::new() };
             let lines: String = saved.iter().map(|file| format!("Saved {}.\n", file.display())).collect();
             format.print_as(

@@ -45,6 +45,13 @@ impl State {
         self.reached_by_quorum(|card| self.reported_position(card)).unwrap_or_default()
     }
 
+    /// The last block that this log shows no cut can drop. A checkpoint is signed by the active committee alone, so it shows that only
+    /// while no other confirms.
+    pub fn confirmed_on_the_log(&self) -> Position {
+        let signed = self.signed_checkpoint().filter(|_| self.confirmers().nth(1).is_none());
+        self.confirmed_by_reports().max(signed.map(|it| it.position).unwrap_or_default())
+    }
+
     /// Whether this log has activated that epoch, and relieved its committee since.
     pub fn has_relieved(&self, epoch: Epoch) -> bool {
         self.epoch(epoch).is_some_and(|record| self.is_relieved(record))

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Checkpoint, Entry, State, Timestamp, Volume,
+    Checkpoint, Entry, Position, State, Timestamp, Volume,
     cut::{BadCut, Cut, SignedCut},
     entry::concerns_succession,
 };
@@ -47,6 +47,11 @@ impl Succession {
     /// See [`State::volumes`].
     pub fn volumes(&self) -> impl DoubleEndedIterator<Item = &Arc<Volume>> {
         self.0.volumes()
+    }
+
+    /// At most [`State::confirmed_on_the_log`]. It reads no reports, so it sees no committee relieved.
+    pub fn confirmed_on_the_log(&self) -> Position {
+        self.0.confirmed_on_the_log()
     }
 
     /// See [`State::signed_checkpoint`].

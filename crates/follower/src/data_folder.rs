@@ -2,7 +2,7 @@
 
 use std::{fs, path::Path};
 
-use crate::{Error, Federation, cut};
+use crate::{Error, Federation, cut, files::blocking};
 
 /// An empty file in a data folder has this name, followed by the federation's id.
 const MARK: &str = "federation-";
@@ -15,9 +15,24 @@ impl Federation {
         // Only a first start asks, so that nothing the replicas say can stop a node from coming back.
         if !mark.exists() {
             self.check_replicas().await?;
+            self.check_cuts_of_the_bookmark().await?;
             cut::adopt::note_all(self, data_dir)?;
         }
         Ok(service::disk::open(mark).map(drop)?)
+    }
+
+    /// Only a new folder takes a cut with no way to replay to it, so a start that lacks the file must leave the folder new.
+    async fn check_cuts_of_the_bookmark(&self) -> Result<(), Error> {
+        if self.bookmarks()?.is_empty() {
+            return Ok(());
+        }
+        let federation = self.clone();
+        blocking(move || {
+            // Whoever starts from the bookmark tells of its other faults.
+            let newest = federation.open_bookmark(|_| true, &federation.opening_state()?).ok().flatten();
+            newest.map_or(Ok(()), |it| federation.check_cuts_of(&it.state))
+        })
+        .await
     }
 
     /// Fails if a data folder is another federation's.

@@ -44,10 +44,36 @@ impl Federation {
             Some(hash) => Ok(Anchor { position: after, hash }.check(block.parent).map(|()| block)?),
             None => Ok(block),
         };
-        let (path, blocks) =
-            (part.path.clone(), blocks(self.cluster_of(volume), part, height.saturating_add(1)));
+        let (federation, own, first) = (self.clone(), volume.clone(), part.path.clone());
+        let spare =
+            move || federation.fitting_archive_file(&own).map(|it| it.1).filter(|it| it.path != first);
+        let (path, blocks) = (
+            part.path.clone(),
+            blocks_with_a_spare(self.cluster_of(volume), part, spare, height.saturating_add(1)),
+        );
         Some((path, blocks.map(move |block| block.and_then(check))))
     }
+}
+
+/// The [blocks] of one export, and from its first fault on those of the `spare`, if that goes on from there. It is looked for
+/// only then, since its storage may hang.
+fn blocks_with_a_spare(
+    cluster: Cluster,
+    part: Part,
+    spare: impl FnOnce() -> Option<Part>,
+    mut from: u64,
+) -> impl Iterator<Item = Result<Block, Error>> {
+    let (mut source, mut spare, mut last_hash) = (blocks(cluster.clone(), part, from), Some(spare), None);
+    iter::from_fn(move || {
+        let mut next = source.next()?;
+        if let Some(spare) = spare.take_if(|_| next.is_err()).and_then(|find| find()) {
+            source = blocks(cluster.clone(), spare, from);
+            let goes_on = |block: &Block| last_hash.is_none_or(|hash| block.parent == hash);
+            next = source.next().and_then(Result::ok).filter(goes_on).map_or(next, Ok);
+        }
+        (from, last_hash) = (from.saturating_add(1), next.as_ref().ok().map(|block| block.hash));
+        Some(next)
+    })
 }
 
 /// An export's verified blocks from this height on. Nothing is read until the first is asked for.

@@ -20,6 +20,8 @@ pub const USUAL_PORT: u16 = 7100;
 pub const SIGNER_KEY: &str = "signer.key";
 const REPLICA_KEY: &str = "replica.key";
 const SPONSOR_KEY: &str = "sponsor.key";
+/// The key files of a folder's nodes.
+pub const NODE_KEYS: [&str; 3] = [SIGNER_KEY, REPLICA_KEY, SPONSOR_KEY];
 const GENESIS: &str = "genesis.toml";
 /// What listens on each port from the signer's on, unless that is the usual one.
 const LISTENERS: [(Role, &str, &str); 7] = [
@@ -121,7 +123,7 @@ impl Operator {
 
 /// The nodes' key files that are here.
 pub fn key_files() -> Vec<&'static str> {
-    [SIGNER_KEY, REPLICA_KEY, SPONSOR_KEY].into_iter().filter(|file| Path::new(file).exists()).collect()
+    NODE_KEYS.into_iter().filter(|file| Path::new(file).exists()).collect()
 }
 
 /// An operator's `draft`, `card` or `replica`.

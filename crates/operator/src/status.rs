@@ -339,6 +339,7 @@ mod tests {
     fn a_replica_can_be_asked_about_apart_from_the_member_of_its_name() {
         let replicas = Replicas {
             history_at_risk: None,
+            history_unproven: None,
             position: Default::default(),
             items: Vec::new(),
             former: vec!["dave".into()],
@@ -354,6 +355,7 @@ mod tests {
     fn a_former_replica_says_nothing_of_an_earlier_one_that_had_its_name() {
         let replicas = || Replicas {
             history_at_risk: None,
+            history_unproven: None,
             position: Default::default(),
             items: Vec::new(),
             former: vec!["r3@first:1".into(), "r3".into()],

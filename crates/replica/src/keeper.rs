@@ -61,10 +61,9 @@ impl Keeper {
         }
     }
 
-    /// A threshold has signed a snapshot here, so no cut can drop an earlier block.
+    /// No cut can drop a block up to here.
     fn confirmed(&self) -> Position {
-        let signed = self.states.borrow().as_ref().and_then(|state| state.signed_checkpoint());
-        signed.map(|checkpoint| checkpoint.position).unwrap_or_default()
+        self.states.borrow().as_ref().map(|state| state.confirmed_on_the_log()).unwrap_or_default()
     }
 
     async fn archive(&self, volume: &Volume) -> Result<(), Error> {

@@ -264,6 +264,9 @@ pub struct Replicas {
     /// Which finished volumes too few of them hold, if any: the message of the alarm of this name.
     #[serde(default)]
     pub history_at_risk: Option<String>,
+    /// The oldest finished volume that too few of them say now that they hold, if any. No signer may then leave for good.
+    #[serde(default)]
+    pub history_unproven: Option<String>,
     /// How many are voting.
     pub voting: u16,
     /// How many must, for the log to grow.

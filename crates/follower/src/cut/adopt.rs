@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use federation::{Key, Position, State};
+use federation::{Key, Position, RULES, State, rules::OtherRules};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -75,7 +75,12 @@ impl Folder {
             let (file, accepted) = match self.check_next(&federation, None) {
                 Ok(Some(next)) => next,
                 Err(error) if was_interrupted => return Err(error),
-                Ok(None) | Err(_) => return Ok(federation),
+                Ok(None) => return Ok(federation),
+                Err(error) => {
+                    // It may well stop for want of the cut before it looks at the file again.
+                    tracing::warn!(%error, "this node starts without the cut beside its genesis file");
+                    return Ok(federation);
+                }
             };
             if shown > file.cut().position {
                 let problem = format!(
@@ -102,7 +107,7 @@ impl Folder {
     /// cut, and a later bookmark must not lead past it first.
     fn leave_to_its_release(&self, federation: &Federation) -> Result<(), Error> {
         let rules = federation.next_cut_file().ok().flatten().map(|file| file.cut().rules);
-        match rules.filter(|rules| rules.0 < federation::RULES.0) {
+        match rules.filter(|rules| rules.0 < RULES.0) {
             Some(rules) if self.snapshots(&federation.opening_state()?)?.next().is_none() => {
                 Ok(rules.check()?)
             }
@@ -132,7 +137,9 @@ impl Folder {
                 tip.state
             }
         };
-        if let Some(active) = parent.state.active().filter(|active| newest.has_relieved(active.epoch)) {
+        // An earlier release kept a bookmark from beyond the cut as the node's own.
+        let is_too_late = |epoch| newest.has_relieved(epoch) && !file.is_passed_by(&newest);
+        if let Some(active) = parent.state.active().filter(|active| is_too_late(active.epoch)) {
             let problem =
                 format!("it is by the committee of epoch {}, which has been relieved", active.epoch);
             return Err(Error::file(&file.path, problem));
@@ -176,7 +183,7 @@ impl Folder {
         dropped.try_for_each(|checkpoint| store.delete(checkpoint))
     }
 
-    /// Resolves once a file has come that this node would take. It tells the operator of one that it would not.
+    /// Resolves once a file has come that this node would take, or that an earlier release must check. It tells the operator of one that it would not.
     pub async fn await_cut(&self, federation: &Federation, progress: Option<&Progress>) -> Error {
         let (term, mut tried) = (federation.term() + 1, (None, Instant::now()));
         loop {
@@ -184,6 +191,9 @@ impl Folder {
             let (stamp, began) = (stamp(&federation.cut_path(term)), Instant::now());
             if stamp == tried.0 && (stamp.is_none() || began < tried.1) {
                 continue;
+            }
+            if let Some(rules) = progress.and_then(|progress| rules_to_go_back_to(federation, progress)) {
+                return rules.into();
             }
             let (folder, federation, newest) =
                 (self.clone(), federation.clone(), progress.map(Progress::newest));
@@ -206,6 +216,19 @@ impl Folder {
             tried = (stamp, Instant::now() + RETRY_AFTER.max(10 * began.elapsed()));
         }
     }
+}
+
+/// The earlier rules, if the custodians have approved a next cut that drops this node's upgrade, which is not seen to be confirmed.
+/// Only their release can replay to that cut, and it checks all the rest.
+fn rules_to_go_back_to(federation: &Federation, progress: &Progress) -> Option<OtherRules> {
+    let (file, newest) = (federation.next_cut_file().ok()??, progress.newest());
+    let (last_kept, rules) = (file.cut().position, newest.volumes().nth(file.cut().volume as usize)?.rules);
+    let active = newest.epochs().rfind(|it| it.activated_at <= last_kept)?;
+    let may_go_back = rules.0 < RULES.0
+        && newest.term() == file.cut().term
+        && progress.confirmed().max(newest.confirmed_on_the_log()) <= last_kept
+        && file.signed.check_approvals(newest.id(), &active.committee).is_ok();
+    may_go_back.then_some(OtherRules(rules))
 }
 
 /// While the log stands still, asks its replicas whether they have taken a cut. Their word only goes to the operator.

@@ -73,6 +73,12 @@ impl CutFile {
         Anchor { position: self.cut().position + 1, hash: self.cut().id(federation).0 }
     }
 
+    /// Whether the log of this state has had this very cut.
+    pub(crate) fn is_passed_by(&self, state: &State) -> bool {
+        let hash = self.anchor(state.id()).hash;
+        state.volumes().any(|volume| volume.parent.0 == hash)
+    }
+
     /// The same as a reader gives it, with its position for its height.
     pub fn block(&self, federation: &Digest) -> Block {
         let (Anchor { position, hash }, cut) = (self.anchor(federation), self.cut());

@@ -1,8 +1,7 @@
-//! What the operators' commands do to make a cut's file, to check it, and to put it in place.
+//! What the operators' commands do to make a cut's file, and to check it.
 
 use std::{
     collections::BTreeMap,
-    fs::File,
     io::{self, BufWriter, Seek, Write},
     num::NonZero,
     path::{Path, PathBuf},
@@ -21,8 +20,8 @@ use crate::{
     Error, Federation, anchor::Anchor, drafts::Drafts, records::Records, snapshots::Snapshot, stored,
 };
 
-/// A new node can replay this many blocks while the federation waits for it.
-const SHORT_LOG: Position = Position(100_000);
+/// Reading all of an archive can take hours, and the federation waits. A signer keeps this many volumes even if they are archived.
+const VOLUMES_READ_WHOLE: usize = 2;
 
 /// The state after a block that is in this signer's records. It only reads there, so the signer may be running.
 pub fn state_at(
@@ -84,15 +83,25 @@ fn fill_from(federation: &Federation, records: &Records, path: &Path) -> Result<
     let fuller = fuller.map_err(|error| Error::file(path, error))?;
     let drafts = drafts.alone()?;
     let is_better = fuller.metadata()?.len() > path.metadata()?.len()
-        && CutFile::open(&fuller).and_then(|fuller| check_blocks(&supposed, &fuller, &parent)).is_ok();
+        && CutFile::open(&fuller).and_then(|fuller| check_blocks(&supposed, &fuller, &parent.state)).is_ok();
     if is_better { drafts.publish(&fuller).map(|()| true) } else { Ok(false) }
 }
 
 /// The last block of its term that neither a cut's file nor the archive holds. `parent` is the state after the last that it keeps.
 pub fn last_lacking(federation: &Federation, path: &Path, parent: &State) -> Result<Option<Position>, Error> {
-    let file = CutFile::open(path)?;
-    let gap = file.gaps(parent).find(|(volume, _)| !federation.archive_path(volume).exists());
-    Ok(gap.map(|(_, last)| last.position))
+    let file = Arc::new(CutFile::open(path)?);
+    let supposed = federation.supposing(&file)?;
+    parent.volumes().for_each(|volume| supposed.learn(volume));
+    let is_archived = |volume: &Volume, is_read: bool| {
+        supposed
+            .fitting_archive_file(volume)
+            .is_some_and(|(header, part)| !is_read || ends_its_volume(&supposed, volume, &header, &part))
+    };
+    let gap = file
+        .gaps(parent)
+        .enumerate()
+        .find(|(age, (volume, _))| !is_archived(volume, *age < VOLUMES_READ_WHOLE));
+    Ok(gap.map(|(_, (_, last))| last.position))
 }
 
 /// Writes a file with the blocks of `draft`, and with this cut and these signatures. It checks nothing.
@@ -117,7 +126,7 @@ fn gather(file: &CutFile, parent: &State, records: &Records, drafts: &Drafts) ->
     Ok(parts.into_values().skip(too_many).collect())
 }
 
-fn assemble(signed: &SignedCut, parts: &[Part], drafts: &Drafts) -> io::Result<PathBuf> {
+pub(super) fn assemble(signed: &SignedCut, parts: &[Part], drafts: &Drafts) -> io::Result<PathBuf> {
     let mut file = service::disk::create_draft(drafts.file("cut"))?;
     file.write_all(&head(signed, parts.len() as u8))?;
     for part in parts {
@@ -172,7 +181,7 @@ pub fn parent(federation: &Federation, path: &Path) -> Result<Snapshot, Error> {
     let (parent, _) = supposed.replay_to(file.last_kept(), None)?;
     let stops = || parent.state.check_stops(&file.signed.stops, supposed.is_kept(&file, &parent.state));
     parent.state.check_unsigned_cut(file.cut()).and_then(|()| stops()).map_err(|bad| refusal(&file, bad))?;
-    check_blocks(&supposed, &file, &parent).map(|()| parent)
+    check_blocks(&supposed, &file, &parent.state).map(|()| parent)
 }
 
 /// The same, and it checks the approvals too.
@@ -183,10 +192,11 @@ pub fn verify(federation: &Federation, path: &Path) -> Result<Snapshot, Error> {
     Ok(parent)
 }
 
-fn check_blocks(supposed: &Federation, file: &CutFile, parent: &Snapshot) -> Result<(), Error> {
-    parent.state.volumes().for_each(|volume| supposed.learn(volume));
+/// `state` is that after the last block that the cut keeps, or a later one.
+pub(super) fn check_blocks(supposed: &Federation, file: &CutFile, state: &State) -> Result<(), Error> {
+    state.volumes().for_each(|volume| supposed.learn(volume));
     for (header, part) in &file.volumes {
-        let volume = parent.state.volumes().find(|volume| volume.namespace.0 == header.namespace);
+        let volume = state.volumes().find(|volume| volume.namespace.0 == header.namespace);
         let is_sound = volume.is_some_and(|volume| ends_its_volume(supposed, volume, header, part));
         if !is_sound {
             return Err(Error::file(
@@ -199,7 +209,7 @@ fn check_blocks(supposed: &Federation, file: &CutFile, parent: &Snapshot) -> Res
 }
 
 /// Verifies every certificate, on all cores since the federation waits. Each piece ends with the first block of the next.
-fn ends_its_volume(
+pub(super) fn ends_its_volume(
     supposed: &Federation,
     volume: &Volume,
     Header { heights, .. }: &Header,
@@ -221,37 +231,4 @@ fn ends_its_volume(
             Vec::from_iter(heights.clone().step_by(step).map(|from| scope.spawn(move || is_sound(from))));
         pieces.into_iter().all(|piece| piece.join().expect("reading never panics"))
     })
-}
-
-/// [Verifies](verify) a cut's file, and copies it to its place beside the genesis file. It replaces no other cut. Unless the log is short
-/// and the cuts' files hold all of it, it leaves a bookmark too, since a new machine has nothing else to start from.
-pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
-    let (file, parent) = (Arc::new(CutFile::open(path)?), verify(federation, path)?);
-    let place = federation.cut_path(file.cut().term + 1);
-    let drafts = Drafts::beside(&place)?.alone()?;
-    if read(&place).is_ok_and(|there| there.cut != *file.cut()) {
-        return Err(Error::file(
-            place,
-            "it holds another cut. A node that has taken that one cannot take this",
-        ));
-    }
-    let supposed = federation.supposing(&file)?;
-    let is_in_no_cut =
-        |it: &Arc<Volume>| supposed.archived(it).is_none_or(|path| path == supposed.archive_path(it));
-    if parent.state.position() > SHORT_LOG || parent.state.volumes().any(is_in_no_cut) {
-        federation.save_bookmark(&parent)?;
-    }
-    // Nodes may have dropped their own copies of the blocks in that file.
-    let is_lacking =
-        |(header, _): &(Header, _)| file.part(&header.namespace, *header.heights.start()).is_none();
-    if CutFile::open(&place).is_ok_and(|there| there.volumes.iter().any(is_lacking))
-        && verify(federation, &place).is_ok()
-    {
-        return Ok(place);
-    }
-    let mut copy = service::disk::create_draft(drafts.file("cut"))?;
-    File::open(path)
-        .and_then(|mut file| io::copy(&mut file, &mut copy))
-        .map_err(|error| Error::file(&place, error))?;
-    drafts.publish(&drafts.file("cut")).map(|()| place)
 }

@@ -12,6 +12,7 @@
 pub mod adopt;
 pub(crate) mod evidence;
 pub mod file;
+mod install;
 mod make;
 mod replay;
 pub(crate) mod stop;
@@ -28,7 +29,8 @@ pub(crate) use self::make::export;
 pub use self::{
     evidence::{check_keeps, check_memory, check_reaches},
     file::read_exported,
-    make::{fill, install, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},
+    install::install,
+    make::{fill, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},
     stop::{freeze, stop_in},
 };
 use crate::{Error, Federation, anchor::Anchor};
@@ -108,10 +110,7 @@ impl Federation {
 
     /// Fails unless each cut that this state has passed is one of those here.
     pub(crate) fn check_cuts_of(&self, state: &State) -> Result<(), Error> {
-        let has_passed = |file: &&Arc<CutFile>| {
-            state.volumes().any(|volume| volume.parent.0 == file.anchor(&self.genesis.id).hash)
-        };
-        let known = Term(self.cuts.iter().take_while(has_passed).count() as u64);
+        let known = Term(self.cuts.iter().take_while(|file| file.is_passed_by(state)).count() as u64);
         if known < state.term() { Err(Error::NoCutFile(self.cut_path(known + 1))) } else { Ok(()) }
     }
 

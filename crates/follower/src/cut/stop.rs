@@ -55,6 +55,12 @@ pub(super) fn look(federation: &Federation, data_dir: &Path) -> Result<(Term, An
 
 /// Like [`freeze`], for a member that will name another anchor than its own. Its signer may have no records, but must have been started.
 pub fn stop_in(federation: &Federation, data_dir: &Path, term: Term) -> Result<(), Error> {
+    if !data_dir.exists() {
+        return Err(Error::file(
+            data_dir,
+            "there is no such folder; after a lost disk, start the signer first",
+        ));
+    }
     federation.check_folder(data_dir)?;
     let (own, Mark(path)) = (with_adopted_cuts(federation, data_dir)?.term(), Mark::new(data_dir, term));
     if own != term {

@@ -1,6 +1,6 @@
 //! Damage at the end of the records, where it can move the anchor back. Anywhere else it stays, and the blocks are fetched again.
 //!
-//! A **torn** write was never synced, so the signer never vouched for it. Anything else is **rot**, and the signer may have vouched for
+//! A **torn** write was never synced, so the signer never vouched for it. Anything else is **rot**, as is an end before the [note](super::synced) of what was synced, and the signer may have vouched for
 //! what it hides. Both are set aside. Rot also leaves a mark, and until the signer has caught up it tells no starting replica and no
 //! cut where its records end.
 
@@ -100,6 +100,11 @@ impl Records {
     /// Sets aside all that cannot be read after the anchor, and gives that. The caller holds the lock.
     pub(super) fn mend_the_end(&self) -> Result<Option<Anchor>, Error> {
         let ends = self.ends()?;
+        if anchor_among(&ends).map(|it| it.position).unwrap_or_default() < self.synced() {
+            disk::open(self.folder.join(MARK))?;
+            tracing::error!(synced = %self.synced(), "the last records have rotted, or are gone; fetching them again");
+            self.forget_the_synced()?;
+        }
         for (volume, segment, Contents { bytes, last, damage, .. }) in &ends {
             let path = segment.path.display();
             match damage {
@@ -131,7 +136,7 @@ impl Records {
                 }
             }
         }
-        Ok(ends.last().and_then(|(.., contents)| contents.anchor))
+        Ok(anchor_among(&ends))
     }
 
     /// Whether a start has found rot at their end, and the signer has not caught up since.
@@ -144,10 +149,18 @@ impl Records {
     }
 }
 
+fn anchor_among(ends: &[(u64, Segment, Contents)]) -> Option<Anchor> {
+    ends.last().and_then(|(.., contents)| contents.anchor)
+}
+
 /// Why the signer with this data folder may have vouched for a later block than its anchor. It may be running. It blocks.
 pub fn doubt(data_dir: &Path) -> Result<Option<String>, Error> {
     let records = Records::at(data_dir);
-    let is_rotted = records.ends()?.iter().any(|(.., contents)| contents.damage == Some(Damage::Rotted));
+    let (synced, ends) = (records.synced(), records.ends()?);
+    let reached = anchor_among(&ends).map(|it| it.position).unwrap_or_default();
+    // A running signer may have begun to take a cut meanwhile.
+    let is_rotted = reached < synced.min(records.synced())
+        || ends.iter().any(|(.., contents)| contents.damage == Some(Damage::Rotted));
     let reason = "the end of this signer's records has rotted, so it may have vouched for later blocks than it can name";
     Ok((is_rotted || records.has_rotted()?).then(|| reason.into()))
 }

@@ -10,6 +10,7 @@ mod damage;
 mod dropping;
 mod duties;
 mod giving;
+mod synced;
 
 use std::{
     collections::BTreeMap,
@@ -27,7 +28,7 @@ use service::disk;
 use tokio::sync::Notify;
 
 pub use self::{batch::Batch, damage::doubt};
-use self::{damage::Contents, dropping::Room};
+use self::{damage::Contents, dropping::Room, synced::Note};
 pub(crate) use self::{
     damage::end_the_doubt,
     dropping::drop_archived,
@@ -62,6 +63,7 @@ struct Segment {
 pub(crate) struct Appender {
     records: Records,
     open: Option<Open>,
+    synced: Option<Note>,
     _lock: File,
 }
 
@@ -235,8 +237,8 @@ impl Appender {
     pub fn open(data_dir: &Path) -> Result<(Self, Option<Anchor>), Error> {
         let records = Records::at(data_dir);
         let _lock = records.lock()?;
-        let (mut appender, anchor) =
-            (Self { records: records.clone(), open: None, _lock }, records.mend_the_end()?);
+        let anchor = records.mend_the_end()?;
+        let mut appender = Self { records: records.clone(), open: None, synced: Note::open(&records), _lock };
         for volume in records.volumes()? {
             for segment in records.newest_first(volume)? {
                 let Contents { last: Some(last), bytes, last_batch, .. } = segment.contents()? else {
@@ -278,6 +280,7 @@ impl Appender {
         let (open, batch) = (self.open.as_mut().expect("one is open"), Batch::encode(records, Some(anchor)));
         let written = open.file.write_all_at(&batch, open.bytes as u64).and_then(|()| open.file.sync_data());
         written.map_err(|error| Error::file(&open.segment.path, error))?;
+        self.synced.iter().for_each(|note| note.write(anchor.position));
         (open.bytes, open.last) = (open.bytes + batch.len(), last.height());
         self.records.note(volume, last);
         Ok(())

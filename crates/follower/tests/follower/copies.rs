@@ -2,15 +2,17 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use federation::{Position, State, Statement, Term};
-use follower::{Error, Options, bound::Limit, census::Holdings, cut};
+use federation::{Params, Position, State, Statement, Term};
+use follower::{Error, Follower, Options, bound::Limit, census::Holdings, cut, snapshots::Snapshot};
 use tokio::{
     task::AbortHandle,
     time::{sleep, timeout},
 };
 
 use crate::{
-    site::{Site, eventually, patiently, until},
+    dissent::report,
+    member::Member,
+    site::{Site, eventually, patiently, unconfirmed, until},
     volumes::{Spare, stop},
 };
 
@@ -133,6 +135,41 @@ async fn a_volume_is_archived_only_once_its_end_is_confirmed() {
     assert_eq!(site.afresh().archive(0).await.unwrap(), [site.archive_file(1)]);
 }
 
+/// Bug 511. The founder could still cut the log before the heir's activation.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_committees_checkpoint_has_nothing_archived_until_the_old_one_is_relieved() {
+    let (site, heir) = (Site::with(Params { volume_bytes: 20_000, ..Site::params() }), Member::new("heir"));
+    fs::create_dir(site.path("archive")).unwrap();
+    site.start_replica_as(limit(100));
+    site.make_key(&site.founder).await;
+    let activated = site.hand_over(&heir).await;
+    site.start_member("heir", &heir).await;
+    let number = activated.volume().number;
+    while site.next_checkpoint().await.position
+        <= site.federation.end_of(activated.volume()).unwrap_or(Position(u64::MAX))
+    {}
+    site.holdings_when(|it| it.whole.contains(&number)).await;
+    let refusal = site.afresh().archive(0).await.unwrap_err().to_string();
+    assert!(refusal.contains(&format!("not seen to confirm the end of volume {number},")), "{refusal}");
+    assert!(!site.archive_file(number).exists(), "the replica has archived it");
+
+    let now = site.federation.unconfirmed_state().await.unwrap();
+    site.say(&site.founder.identity, Statement::Report(report(&now))).await;
+    site.holdings_when(|it| it.in_archive.contains(number)).await;
+}
+
+/// Bug 511. Such is the branch that a cut has dropped, to a machine without its file.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_archive_is_not_called_whole_by_a_log_that_grows_without_its_members() {
+    let (site, _running, _) = with_volumes(1).await;
+    let refusal = site.afresh().archive_to_the_present(0, None).await.unwrap_err();
+    assert!(matches!(refusal, Error::Incomplete { saved: 1, .. }), "{refusal}");
+    site.stop_the_stand_ins();
+    let mut signer = site.follow(site.signer("signer")).await;
+    tokio::spawn(async move { while signer.next().await.is_ok() {} });
+    site.afresh().archive_to_the_present(0, None).await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_volume_that_only_a_cuts_file_holds_is_archived_too() {
     let (site, running, _) = with_volumes(0).await;
@@ -147,6 +184,80 @@ async fn a_volume_that_only_a_cuts_file_holds_is_archived_too() {
     assert_eq!(site.afresh().archive(0).await.unwrap(), [site.archive_file(0)]);
     let report = audit::exports(&site.afresh(), &[site.archive_file(0)], None).unwrap();
     assert!(report.ok && report.position >= last_kept.position);
+
+    // Bug 520.
+    flip_the_middle(site.path("cut-1"));
+    let mut reader = patiently(Follower::start(&site.afresh(), unconfirmed())).await.unwrap();
+    until(&mut reader, |it| it.state.term() == Term(1)).await.unwrap();
+    assert_eq!(site.afresh().archived(&site.federation.volumes()[0]), Some(site.archive_file(0)));
+    let damage = site.afresh().archive(0).await.unwrap_err().to_string();
+    assert!(damage.contains("cut-1") && damage.contains("leave it there"), "{damage}");
+}
+
+/// The file of a cut in volume 1, and one of the same cut that lacks volume 0, which is archived.
+async fn with_a_full_and_a_thin_cut() -> (Site, PathBuf, PathBuf) {
+    let (site, running, _) = with_volumes(1).await;
+    site.record("signer", site.fill().await).await;
+    site.afresh().archive(0).await.unwrap();
+    let ((full, _), thin) = (site.write_cut_with("signer", |_| ()), site.path("thin"));
+    site.stop_replica(&running).await;
+    fs::remove_dir_all(site.path("signer/records/0")).unwrap();
+    let (key, signed) = (site.founder.identity.public().into(), cut::read(&full).unwrap());
+    cut::write(&site.afresh(), &site.path("signer"), key, &signed, &thin).unwrap();
+    (site, full, thin)
+}
+
+/// Bug 520.
+#[tokio::test(flavor = "multi_thread")]
+async fn installing_a_cut_over_a_damaged_file_loses_none_of_that_ones_blocks() {
+    let (site, full, thin) = with_a_full_and_a_thin_cut().await;
+    let (sound, place) = (fs::read(&full).unwrap(), site.path("cut-1"));
+    let damaged_at = |at: usize| [&sound[..at], &[!sound[at]], &sound[at + 1..]].concat();
+    let of_volume_1 = thin.metadata().unwrap().len() as usize;
+
+    fs::write(&place, damaged_at(sound.len() - of_volume_1 / 2)).unwrap();
+    cut::install(&site.afresh(), &thin).unwrap();
+    assert!(fs::read(&place).unwrap() == sound, "it has dropped a sound volume");
+
+    let rotten = damaged_at((sound.len() - of_volume_1) / 2);
+    fs::write(&place, &rotten).unwrap();
+    cut::install(&site.afresh(), &thin).unwrap();
+    assert!(fs::read(&place).unwrap() == fs::read(&thin).unwrap());
+    let mut files = fs::read_dir(site.path("")).unwrap().map(|file| fs::read(file.unwrap().path()));
+    assert!(files.any(|it| it.is_ok_and(|bytes| bytes == rotten)), "it has kept no copy");
+}
+
+/// Bug 520.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_lacks_the_blocks_of_an_archives_file_that_is_empty_or_cut_short() {
+    let (site, _, thin) = with_a_full_and_a_thin_cut().await;
+    let parent = cut::verify(&site.afresh(), &thin).unwrap().state;
+    let lacking = || cut::last_lacking(&site.afresh(), &thin, &parent).unwrap();
+    assert_eq!(lacking(), None);
+    let whole = fs::read(site.archive_file(0)).unwrap();
+    for length in [0, whole.len() / 2] {
+        fs::write(site.archive_file(0), &whole[..length]).unwrap();
+        assert_eq!(lacking(), Some(parent.volume().base));
+    }
+}
+
+/// Bug 511. Nothing leads to the cut any more, and only a later bookmark vouches for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_without_a_cuts_file_keeps_no_node_from_taking_it() {
+    let (site, _, thin) = with_a_full_and_a_thin_cut().await;
+    let place = cut::install(&site.afresh(), &thin).unwrap();
+    let mut signer = site.follow(site.signer("signer")).await;
+    let after = until(&mut signer, |it| it.state.term() == Term(1)).await.unwrap();
+    for folder in ["bookmarks", "archive"] {
+        fs::remove_dir_all(site.path(folder)).unwrap();
+    }
+    site.federation.save_bookmark(&Snapshot { state: after.state, hash: after.hash }).unwrap();
+    fs::remove_file(place).unwrap();
+
+    let start = async || patiently(Follower::start(&site.afresh(), site.signer("restored"))).await;
+    assert!(matches!(start().await, Err(Error::NoCutFile(_))));
+    cut::install(&site.afresh(), &thin).unwrap();
+    assert_eq!(start().await.unwrap().state().term(), Term(1));
 }
 
 /// As an earlier release did it.

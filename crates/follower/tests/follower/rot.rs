@@ -85,15 +85,31 @@ async fn no_bad_bit_hides_another_batch_and_none_in_the_last_passes_for_a_torn_w
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "they pass for a torn write")]
-async fn known_bug_439_zeros_in_the_place_of_many_synced_batches_raise_a_doubt() {
+/// Bug 439.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn synced_batches_that_are_zeroed_or_cut_off_raise_a_doubt() {
     let site = Site::new();
-    let batches = batches(&site, &vec![vec![1]; 20]);
-    let mut bytes = batches.concat();
-    bytes[batches[0].len()..].fill(0);
-    plant(&site, "1", &bytes);
-    assert!(records::doubt(&site.path("signer")).unwrap().is_some(), "they pass for a torn write");
+    let replica = site.corrupt_replica("b1");
+    for position in [1, 5, 20] {
+        site.record("signer", Position(position)).await;
+    }
+    drop(replica);
+    let (file, folder) = (site.segments("signer", 0).pop().unwrap(), site.path("signer"));
+    let sound = fs::read(&file).unwrap();
+    let first = Batch::all(&sound).next().unwrap().end;
+    assert_eq!(records::doubt(&folder).unwrap(), None);
+    let zeroed = [&sound[..first], &vec![0; sound.len() - first]].concat();
+    for bytes in [&zeroed, &sound[..sound.len() - 1], &sound[..first]] {
+        fs::write(&file, bytes).unwrap();
+        assert!(records::doubt(&folder).unwrap().is_some(), "they pass for a torn write");
+    }
+
+    // The doubt outlasts a start, and the operator can still end it.
+    drop(site.follow(site.signer("signer")).await);
+    site.await_silence("signer");
+    assert!(cut::freeze(&site.federation, &folder).is_err());
+    fs::remove_file(folder.join("records/rotted")).unwrap();
+    assert_eq!(records::doubt(&folder).unwrap(), None);
 }
 
 #[tokio::test]

@@ -80,11 +80,11 @@ pub struct Site {
 
 impl Site {
     pub fn new() -> Self {
-        Self::with(Params {
-            snapshot_interval: SNAPSHOT_INTERVAL,
-            phase_deadline_ms: 90_000,
-            ..Params::default()
-        })
+        Self::with(Self::params())
+    }
+
+    pub fn params() -> Params {
+        Params { snapshot_interval: SNAPSHOT_INTERVAL, phase_deadline_ms: 90_000, ..Params::default() }
     }
 
     pub fn with(params: Params) -> Self {

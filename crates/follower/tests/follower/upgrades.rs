@@ -2,14 +2,17 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use federation::{Amendment, Checkpoint, Params, Position, RULES, Rules, State, Timestamp, genesis::Charter};
-use follower::{Error, Federation, Follower, Options, snapshots::Snapshot};
+use federation::{
+    Amendment, Checkpoint, Entry, Params, Position, RULES, Rules, State, Statement, Term, Timestamp,
+    cut::SignedCut, genesis::Charter,
+};
+use follower::{Doubt, Error, Federation, Follower, Options, snapshots::Snapshot};
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
 use crate::{
     member::Member,
-    site::{Site, eventually, patiently, unconfirmed, until},
+    site::{Site, eventually, follow_until, patiently, unconfirmed, until},
 };
 
 /// Saves a state as the release with these rules would. Its first byte is their version.
@@ -114,4 +117,36 @@ async fn a_bookmark_can_be_made_soon_after_a_rotation() {
         }
     });
     assert_eq!(bookmark.await.position, active.activated_at, "the new key has signed no snapshot at once");
+}
+
+/// Bug 444.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_that_drops_an_unconfirmed_upgrade_has_a_node_go_back_to_the_earlier_release() {
+    let (site, earlier) = (Site::new(), Rules(RULES.0 - 1));
+    let charter = Charter { rules: earlier, ..site.federation.genesis.charter.clone() };
+    fs::write(site.path("genesis.toml"), charter.to_toml()).unwrap();
+    let mut state = site.afresh().opening_state().unwrap();
+    state.apply(&[1; 32], Timestamp(1), 0, []);
+    while let Some(ceremony) = state.running_ceremony() {
+        let open = |it: Statement| Entry::open(&it.seal(&state, &site.founder.identity), state.id()).unwrap();
+        let entries = Vec::from_iter(site.founder.statements(ceremony).into_iter().map(open));
+        state.apply(&[1; 32], state.now() + 1, 0, &entries);
+    }
+    let cut = state.cut(&[1; 32]);
+    state.apply(&[2; 32], state.now() + 1, 0, []);
+    let upgraded = state.amended(&Amendment { rules: RULES, ..state.amendment() });
+    save(&site.path("node/snapshots"), &upgraded, RULES);
+    let mut node = patiently(Follower::start(&site.afresh(), site.node("node"))).await.unwrap();
+
+    let put = |approver: &Member| {
+        let approvals = vec![cut.approve(state.id(), &approver.custodian)];
+        let signed = SignedCut { cut: cut.clone(), stops: Vec::new(), approvals }.to_bytes();
+        let file = [&b"custody-cut-v1\n\0"[..], &(signed.len() as u32).to_be_bytes(), &signed, &[0]].concat();
+        service::write_atomically(site.path("cut-1"), file).unwrap();
+    };
+    put(&Member::new("stranger"));
+    let progress = node.progress();
+    follow_until(&mut node, || progress.doubt() == Some(Doubt::RefusedCut(Term(1)))).await;
+    put(&site.founder);
+    assert!(matches!(until(&mut node, |_| false).await, Err(Error::Rules(other)) if other.0 == earlier));
 }

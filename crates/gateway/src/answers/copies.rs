@@ -29,6 +29,13 @@ impl Copies {
             .or_else(|| settled(state).filter(is_needed).find(|it| !self.census.has_an_honest_holder(*it)))
     }
 
+    /// Names a finished volume that no honest replica is known to hold. Unlike the alarm, it gives the silent no credit.
+    pub fn unproven(&self, state: &State) -> Option<String> {
+        let is_unproven =
+            |volume: &u64| !self.census.has_an_honest_holder(*volume) && !self.is_written_off(*volume);
+        settled(state).find(is_unproven).map(|volume| self.holders(volume))
+    }
+
     /// The message of the alarm `history_at_risk`.
     pub fn alarm(&self, state: &State) -> Option<String> {
         let is_at_risk = |volume: &u64| self.census.is_scarce(*volume) && !self.is_written_off(*volume);

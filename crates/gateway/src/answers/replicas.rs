@@ -29,6 +29,7 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
         former,
         leaving,
         history_at_risk: copies.alarm(state),
+        history_unproven: copies.unproven(state),
         voting: voting as u16,
         needed: needed as u16,
         margin,

@@ -3,6 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
+use client::api::SwitchOff;
 use harness::{Devnet, Options, Rotation};
 
 use crate::bank::eventually;
@@ -84,5 +85,21 @@ async fn a_former_signer_may_not_leave_until_a_volume_that_the_replicas_lost_is_
         format!("log archive --genesis genesis.toml --signer-data {}", devnet.data_dir("s1").display());
     insist(&devnet, &archive, "has every finished volume").await?;
     assert!(insist(&devnet, &ask, "Yes, for good").await?);
+
+    // Bug 441. The alarm ends once two replicas are silent, since they might hold the volume.
+    fs::remove_dir_all(devnet.dir().join("archive"))?;
+    await_alarm(&devnet, true).await?;
+    for name in ["b3", "b4"] {
+        devnet.kill(name).await?;
+    }
+    // Soon the gateway gives no answer at all.
+    while let Ok(Some(member)) = devnet.gateway(0).member("s1").await {
+        assert_ne!(member.signer_switch_off, SwitchOff::ForGood, "{}", member.signer_switch_off_reason);
+        if devnet.gateway(0).replicas().await.is_ok_and(|it| it.history_at_risk.is_none() && it.voting < 3) {
+            let last = devnet.gateway(0).member("s1").await.ok().flatten();
+            assert!(last.is_none_or(|it| it.signer_switch_off != SwitchOff::ForGood));
+            break;
+        }
+    }
     Ok(())
 }

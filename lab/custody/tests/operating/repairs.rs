@@ -518,6 +518,21 @@ async fn expired_keys_are_renewed_with_one_command_and_a_second_signer() {
         operator.hot.kill("signer").await;
     }
     founders.assert_pays().await;
+
+    // Bug 523.
+    second_signers[BOB].kill("signer").await;
+    let bob = &mut founders.operators[BOB].hot;
+    bob.run("rm -rf signer-data && mv signer-2/signer-data .").await;
+    bob.step("replace-signer").await;
+    bob.set("CUSTODY_PASSPHRASE", "next year's").start("signer");
+    second_signers[CAROL].kill("signer").await;
+    founders.assert_pays().await;
+    let bob = &founders.operators[BOB].hot;
+    bob.run("custody keys show replica.key").await;
+    bob.retry("restore").await;
+    bob.run("test -e sponsor.key || custody keys new sponsor --out sponsor.key").await;
+    bob.run(&format!("{} --name bob && test -e sponsor.toml", step("join").trim())).await;
+    bob.run(&format!("{} --yes --not-restored", step("cut-stop").trim())).await;
 }
 
 #[tokio::test]
@@ -527,6 +542,10 @@ async fn a_signer_starts_under_a_changed_passphrase_that_systemd_hands_it() {
     bob.assert_fails(step("change-passphrase"), "CUSTODY_NEW_PASSPHRASE").await;
     bob.set("CUSTODY_NEW_PASSPHRASE", "changed").step("change-passphrase").await;
     bob.assert_fails("custody keys show signer.key", "wrong passphrase").await;
+    // Bug 522. The released guide named only the signer's file.
+    if crate::documents::released().is_none() {
+        bob.run("CUSTODY_PASSPHRASE=changed custody keys show replica.key").await;
+    }
     bob.kill("signer").await;
     // As systemd leaves it: the access list for the service's user shows in the group's bits.
     bob.run("mkdir unsealed && printf changed > unsealed/passphrase && chmod 440 unsealed/passphrase").await;

@@ -35,6 +35,7 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
             former,
             leaving,
             history_at_risk: None,
+            history_unproven: None,
             voting: 4,
             needed: 3,
             margin: 1,

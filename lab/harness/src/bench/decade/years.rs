@@ -81,7 +81,7 @@ impl Years<'_> {
             async || Ok(federation.add_bookmark(&source, key).await.ok().filter(|it| it.position >= end));
         eventually("a bookmark", bookmark).await?;
 
-        self.archive.extend(federation.archive(0).await?);
+        self.archive.extend(federation.archive_to_the_present(0, None).await?);
         for replica in replicas {
             let file = devnet.dir().join(&replica.name).join(CONFIG);
             let config = service::config::load(&file)?;
