@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Some have [longer notes](notes.md). Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
 Where a bug is not wholly fixed, its file gives the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
-The costs here are summaries, and most have not been measured.
+The costs here are summaries, and most have not been measured. [The list of outcomes](outcomes.md) says what became of each smaller weakness and each eased test.
 
 | | Bug | Status | What the fix cost |
 |---|---|---|---|
@@ -298,6 +298,7 @@ The costs here are summaries, and most have not been measured.
 | 522 | [The guide's change of passphrase locked the replica and the sponsor out](522-a-new-passphrase-locked-other-nodes-out.md) | fixed | Nothing. |
 | 523 | [After the yearly renewal, the documents' commands failed](523-commands-failed-after-a-renewal.md) | fixed | One more restart of the signer. |
 | 524 | [Once anything was archived, step 5 of a cut failed on new replicas](524-a-cuts-bookmark-was-not-named.md) | fixed | Nothing. |
+| 600 | [The storm's judge rejected a rightful refusal of an opening](600-the-storm-rejected-a-rightful-refusal.md) | fixed | None to the system. |
 
 ## What the fixes cost together
 
