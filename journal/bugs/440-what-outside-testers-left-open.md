@@ -6,7 +6,7 @@
 
 | Ids | What happens |
 |---|---|
-| W3, W5, Y5 | A payout stays unmined or unsigned. |
+| W3, W5 | A payout stays unmined. For W3 the alarm now says that no sponsor can help. |
 | W13 | Requests are deferred long after a spike in fees. |
 | W2 | A handover stops. |
 

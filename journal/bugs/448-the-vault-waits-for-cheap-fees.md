@@ -1,6 +1,6 @@
 # 448. After a rotation in a fee spike, the vault waits under the old key
 
-**Status:** open.
+**Status:** fixed.
 
 **Found** by an outside tester, as W4.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Only coins worth 1,000 times their fee go at once.
 
-**What failed.** [The patch](448-a-hundredth-may-wait.patch) sweeps the largest coins while the old key holds over a hundredth of the vault, and passes the test below. But it fails `a_long_spike_does_not_spend_what_would_end_the_handover_once_fees_fall`: a thin reserve no longer ends that handover. Seven more tests fail, which expect coins to wait.
+**Fix.** The largest coins go while the old key holds over a hundredth of the vault, and sponsors raise them. [Entry 108](../108-finishing-before-saving.md) has the rule, the draft that failed, and the tests that changed.
 
-**Test.** `known_bug_448_only_a_hundredth_of_the_vault_waits_for_cheap_fees`.
+**Test.** `only_a_hundredth_of_the_vault_waits_for_cheap_fees` was the expected failure.
 
-**Cost.** Nothing yet.
+**Cost.** A handover in a spike pays the spike's rate for 99% of the vault: for 40,000 equal coins, 0.023 BTC for each sat/vB.

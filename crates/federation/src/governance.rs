@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::motion::{Action, Motion};
 use crate::{
-    CeremonyId, Digest, Epoch, Event, Height, Key, MemberIndex, State, Statement, Timestamp,
+    CeremonyId, Digest, Epoch, Event, Height, Key, MemberIndex, Planned, State, Statement, Timestamp,
     ceremony::AbortReason, committee::BadCommittee, entry::Seal, volume::BadAmendment,
 };
 
@@ -244,8 +244,13 @@ impl State {
             Action::ReleaseDust(all) => self.check_dust(all),
             Action::Forfeit { epoch } => self.check_forfeit(*epoch),
             Action::Pass { txid } => {
+                // A vote on another payout of its epoch may have passed it since the custodians listed them.
+                let is_old = |it: &Planned| it.is_payout() && it.signer != self.active_epoch();
                 let flight = self.vault.flight_of(txid);
-                require(flight.is_some_and(|flight| flight.holds_back_payouts()), Objection::NoPayout)
+                require(
+                    flight.is_some_and(|it| it.holds_back_payouts() || is_old(&it.planned)),
+                    Objection::NoPayout,
+                )
             }
             Action::Abandon { txid } => require(
                 self.is_stuck_move(txid) || self.vault.lost_deposits().any(|lost| lost == txid),
@@ -337,7 +342,7 @@ impl State {
             Action::ReleaseLate(height) => self.late_through = height,
             Action::ReleaseDust(all) => all.iter().for_each(|dust| self.release_dust(dust)),
             Action::Forfeit { epoch } => self.forfeit(epoch),
-            Action::Pass { txid } => self.pass(txid),
+            Action::Pass { txid } => self.passed_with(&txid).into_iter().for_each(|txid| self.pass(txid)),
             Action::Abandon { txid } if self.is_stuck_move(&txid) => self.abandon_move(txid),
             Action::Abandon { txid } => self.abandon(txid),
             Action::Disburse { account, amount } => self.disburse(account, amount),
@@ -346,6 +351,17 @@ impl State {
                 self.carried_amendment = Some(amendment);
             }
         }
+    }
+
+    /// What a vote to pass this payout passes, oldest first. If its key cannot pay, that key's others would hold as much up.
+    fn passed_with(&self, txid: &Txid) -> Vec<Txid> {
+        let Some(named) = self.vault.flight_of(txid).map(|it| &it.planned) else { return Vec::new() };
+        let is_absent = !self.can_sign(named.signer);
+        let is_meant = |it: &Planned| {
+            it.txid == *txid || is_absent && it.signer == named.signer && it.number >= self.relayed()
+        };
+        let flights = self.vault.flights().filter(|it| it.holds_back_payouts() && is_meant(&it.planned));
+        flights.map(|it| it.planned.txid).collect()
     }
 
     pub(crate) fn pass(&mut self, txid: Txid) {

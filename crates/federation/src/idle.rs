@@ -54,9 +54,14 @@ impl State {
     /// Whether heartbeats and sheets are rare now. They are not while presence decides if an earlier key's coins go into
     /// payouts: if its whole committee goes, nobody is left to miss a member.
     pub fn reports_seldom(&self) -> bool {
+        let (free, young) = (self.vault.pools().map(|it| it.0), self.young_tallies().keys().copied());
+        let arriving = self.vault.loads().map(|(route, _)| route.destination);
         self.is_idle()
             && self.params.block_interval_ms >= SLOW_LEDGER_MS
-            && self.vault.pools().all(|(epoch, _)| epoch == self.active_epoch() || self.is_retired(epoch))
+            && free
+                .chain(young)
+                .chain(arriving)
+                .all(|epoch| epoch == self.active_epoch() || self.is_retired(epoch))
     }
 
     /// How much of `presence_ms` has run out since this report.

@@ -117,7 +117,7 @@ impl State {
         let is_alone = ahead().next().is_none();
 
         let choose = |bounds: Bounds, is_time: bool| match work {
-            Work::Sweep(_) => self.choose_sweep(pool, bounds, is_time, is_alone),
+            Work::Sweep(_) => self.choose_sweep(pool, self.keeping_an_end(bounds), is_time, is_alone),
             _ if !is_time => None,
             Work::Shape => {
                 within_or_beyond(bounds, is_alone && self.may_borrow_all(), |it| self.choose_shape(pool, it))
@@ -128,7 +128,13 @@ impl State {
             }
         };
         let hurried = (is_hurried && !is_time).then(|| choose(self.in_a_hurry(bounds), true));
-        let Cut { inputs, outputs } = hurried.flatten().or_else(|| choose(bounds, is_time))?;
+        let finish = || {
+            let Work::Sweep(epoch) = work else { return None };
+            let excess = (!is_time).then(|| self.choose_excess(pool, bounds, is_alone));
+            excess.flatten().or_else(|| self.choose_underpaid(epoch, bounds, is_alone))
+        };
+        let Cut { inputs, outputs } =
+            hurried.flatten().or_else(|| choose(bounds, is_time)).or_else(finish)?;
         let purpose = match work {
             Work::Sweep(_) => Purpose::Sweep,
             _ if outputs.len() > inputs.len() => Purpose::Split,
@@ -217,7 +223,8 @@ impl State {
             && self.planner.patience.lowest_rate().is_some_and(would_do)
     }
 
-    /// Whether a sponsor may raise this stuck reshape now: if it would be planned now, or requests lack coins.
+    /// Whether a sponsor may raise this stuck reshape now: if it would be planned now, or requests lack coins. Keys that
+    /// [hold too much](Self::keys_that_hold_too_much) are waiting too, but otherwise
     /// `waiting` is [`Self::keys_whose_valuables_wait`].
     pub(crate) fn may_bump_reshape(&self, Flight { planned, .. }: &Flight, waiting: &[Epoch]) -> bool {
         let (value, fee) = (value_of(&planned.inputs), self.sweep_fee_rate().of(planned.vbytes));
@@ -290,7 +297,11 @@ fn small_coins(pool: &Pool, bounds: Bounds) -> impl Iterator<Item = Coin> {
 
 /// What `choose` finds within the bounds. If nothing could move otherwise, and `may_exceed`, it takes the fewest coins
 /// that will do, however little that leaves free.
-fn within_or_beyond(bounds: Bounds, may_exceed: bool, choose: impl Fn(Bounds) -> Option<Cut>) -> Option<Cut> {
+pub(super) fn within_or_beyond(
+    bounds: Bounds,
+    may_exceed: bool,
+    choose: impl Fn(Bounds) -> Option<Cut>,
+) -> Option<Cut> {
     let beyond = [1, 2, bounds.max_inputs].map(|max_inputs| Bounds {
         max_inputs,
         max_value: Amount::MAX_MONEY,

@@ -88,7 +88,8 @@ impl State {
             .stuck()
             .map(|(flight, _)| flight)
             .partition(|flight| flight.planned.is_payout() || ancestors.contains(&flight.planned.txid));
-        let waiting = LazyCell::new(|| self.keys_whose_valuables_wait());
+        let waiting =
+            LazyCell::new(|| [self.keys_whose_valuables_wait(), self.keys_that_hold_too_much()].concat());
         let others = others.into_iter().filter(|flight| self.may_bump_reshape(flight, &waiting));
         urgent.into_iter().chain(others).collect()
     }

@@ -9,8 +9,11 @@ const BLOCK_MS: u64 = 2_500;
 impl World {
     /// On a ledger as slow as Bitcoin. Every member has just reported.
     fn idle() -> Self {
-        let mut world =
-            Self::funded(Params { block_interval_ms: 600_000, ..Params::default() }, &[150_000; 40]);
+        Self::idle_with(Params::default())
+    }
+
+    fn idle_with(params: Params) -> Self {
+        let mut world = Self::funded(Params { block_interval_ms: 600_000, ..params }, &[150_000; 40]);
         while !world.state.is_idle() {
             world.post_reports();
             world.wait(1_000);
@@ -73,10 +76,11 @@ fn an_early_report_wakes_it_and_news_of_the_ledger_does_not() {
     assert!(!world.state.is_idle());
 }
 
-/// Nobody is left who would miss them. Their small coins wait for cheap fees.
+/// Nobody is left who would miss them. Their coins wait, since the reserve is at its floor.
 #[test]
 fn an_old_committee_that_vanishes_whole_gets_no_payout_after_the_usual_time() {
-    let mut world = World::idle();
+    let mut world =
+        World::idle_with(Params { reserve_floor: crate::world::sats(600_000), ..Params::default() });
     world.advance(300);
     world.market = FeeRate::per_vb(200);
     world.advance(1);
@@ -92,4 +96,22 @@ fn an_old_committee_that_vanishes_whole_gets_no_payout_after_the_usual_time() {
     world.rest(world.state.params().presence_ms + BLOCK_MS);
     let answer = world.withdraw(10_000);
     assert!(world.state.lacks_liquidity(), "{answer:?}");
+}
+
+/// Its key has only a deposit that has yet to mature.
+#[test]
+fn an_old_committee_that_vanishes_whole_is_missed_before_its_coins_mature() {
+    let params = Params { block_interval_ms: 600_000, seasoning_blocks: 64, ..Params::default() };
+    let mut world = World::funded(params, &[150_000; 40]);
+    world.advance(70);
+    world.rotate(4..8);
+    world.pay(&world.address(0), &[1_000_000], Some(federation::settlement::Memo::Account(world.account())));
+    world.advance(40);
+    while !world.state.is_idle() {
+        world.post_reports();
+        world.wait(1_000);
+    }
+    assert!(world.state.vault().pool(Epoch(0)).is_none() && world.state.able_members(Epoch(0)) == 4);
+    world.rest(world.state.params().presence_ms + BLOCK_MS);
+    assert_eq!(world.state.able_members(Epoch(0)), 0);
 }

@@ -76,10 +76,10 @@ fn reshaping_ends_from_any_vault_and_leaves_it_in_shape() {
     });
 }
 
-/// Twenty valuable coins and 2,000 that are not, after a long calm.
+/// Twenty valuable coins and 2,000 that are not, and hold under a hundredth of the vault, after a long calm.
 fn calm_vault() -> World {
     let params = Params { pool_coins: 20, sweep_patience_blocks: PATIENCE, ..Params::default() };
-    let mut world = World::funded(params, &[vec![BTC; 20], vec![100_000; 2_000]].concat());
+    let mut world = World::funded(params, &[vec![11 * BTC; 20], vec![100_000; 2_000]].concat());
     world.advance(300);
     world.events.clear();
     world
@@ -129,7 +129,7 @@ fn an_amendment_that_ends_the_patience_is_an_emergency_handover() {
 fn work_grows_less_choosy_the_longer_it_waits() {
     let waits = [1, 10, 50].map(|rate| {
         let params = Params { pool_coins: 20, sweep_patience_blocks: PATIENCE, ..Params::default() };
-        let mut world = World::funded(params, &[100_000; 20]);
+        let mut world = World::funded(params, &[[BTC; 20], [100_000; 20]].concat());
         for block in 0..400 {
             world.market = FeeRate::per_vb([1, 10, 50, 50][block % 4]);
             world.advance(1);
@@ -138,7 +138,7 @@ fn work_grows_less_choosy_the_longer_it_waits() {
         world.advance(1);
         world.rotate(4..8);
         let has_gone = |_: &u64| {
-            let has_gone = world.planned().any(|planned| planned.purpose == Purpose::Sweep);
+            let has_gone = reshapes(&world).flat_map(|it| &it.inputs).any(|it| it.amount == sats(100_000));
             world.advance(1);
             has_gone
         };
@@ -177,11 +177,11 @@ fn blocks_that_settle_together_do_not_make_a_spike_look_usual() {
 #[test]
 fn a_request_that_lacks_coins_hurries_no_dust() {
     let mut world = handing_over_in_a_spike();
-    world.pay(&world.address(1), &[BTC; 20], Some(Memo::Account(world.account())));
+    world.pay(&world.address(1), &[100 * BTC], Some(Memo::Account(world.account())));
     world.settle();
     assert!(matches!(world.withdraw(20 * BTC), Event::Accepted { .. }));
     world.wait(1_000);
-    assert!(matches!(world.withdraw(19 * BTC + BTC / 2), Event::Deferred { .. }));
+    assert!(matches!(world.withdraw(250 * BTC), Event::Deferred { .. }));
     world.advance(1);
     assert!(world.state.lacks_liquidity() && coins(&world, 0).len() == 2_000);
 }
@@ -219,7 +219,8 @@ fn requests_that_lack_coins_in_a_spike_leave_the_reserve_a_handover() {
             world.rotate(4..8);
         }
         world.advance(1);
-        assert_eq!(reshapes(&world).count(), 0, "the work waits");
+        assert_eq!(reshapes(&world).count() > 0, is_handing_over, "only a handover does not wait");
+        world.sponsored = false;
         for _ in 0..10 {
             let request = Request { max_fee: Some(sats(100_000)), ..world.request(39 * BTC) };
             assert!(!matches!(world.ask(&request), Some(Event::Accepted { .. })));
@@ -243,7 +244,7 @@ fn a_stuck_sweep_is_raised_at_once_only_if_its_coins_are_valuable() {
     world.wait(1_000);
     world.market = SPIKE;
     world.advance(30);
-    let is_valuable = |it: &Planned| it.inputs[0].amount == sats(BTC);
+    let is_valuable = |it: &Planned| it.inputs[0].amount == sats(11 * BTC);
     assert!(reshapes(&world).any(is_valuable));
     let stuck: Vec<_> = world.state.stuck().map(|(flight, _)| &flight.planned).collect();
     assert!(

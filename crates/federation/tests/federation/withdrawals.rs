@@ -187,3 +187,28 @@ fn no_changed_byte_and_no_other_federation_opens_an_entry() {
         }
     }
 }
+
+#[test]
+fn one_vote_passes_all_waiting_payouts_of_a_committee_that_has_vanished() {
+    for has_vanished in [true, false] {
+        let mut world = World::small();
+        world.unsigned.insert(Epoch(0));
+        for _ in 0..2 {
+            world.withdraw(10_000);
+            world.wait(2_000);
+        }
+        let payouts = Vec::from_iter(world.planned().filter(|it| it.is_payout()).map(|it| it.txid));
+        assert_eq!(payouts.len(), 2);
+        world.rotate(4..8);
+        world.report();
+        if has_vanished {
+            world.wait(world.state.params().presence_ms + 1_000);
+        }
+        let passed = |world: &World| world.count(|event| matches!(event, Event::PayoutPassed { .. }));
+        world.vote(Action::Pass { txid: payouts[1] });
+        assert_eq!(passed(&world), if has_vanished { 2 } else { 1 });
+        // As the last release's runbook has it.
+        world.vote(Action::Pass { txid: payouts[0] });
+        assert_eq!(passed(&world), 2);
+    }
+}

@@ -25,7 +25,7 @@ const ALL: &[(&str, &str, &str)] = &[
     ("coins_frozen", "Coins lie under a retired key", "Have a threshold of that key's former members run their signers until it is inherited."),
     ("pause_wanted", "Members want to pause", "Ask them why. If you agree, run `custody pause` on your signer's machine."),
     ("outflow_high", "Outflow is high", "See who is withdrawing, with `custody list withdrawals`. If it is theft, run `custody pause`."),
-    ("transaction_stuck", "Transactions are stuck", "Start a sponsor, or pay its wallet. Anyone can do either."),
+    ("transaction_stuck", "Transactions are stuck", "Start a sponsor, or pay its wallet. Anyone can do either. That cannot help a transaction that has no anchor output."),
     ("fee_rate_unknown", "The fee rate is unknown", "Each operator checks `estimatesmartfee 2` on its ledger node."),
     ("retirement_stalled", "A handover has stalled", "Keep the old signers running, and look at `custody list transactions`, the sponsors and the reserve."),
     ("deposits_stranded", "Late deposits cannot move", "Remove the cause if you can, and otherwise tell the payer. Withdrawals are not affected."),

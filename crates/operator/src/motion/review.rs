@@ -136,9 +136,13 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
         Action::Pass { txid } => {
             let payout = &state.vault().flight_of(txid)?.planned;
             let (count, paid) = (payout.payments.len(), sat(payout.paid().to_sat()));
-            vec![format!(
+            let own = format!(
                 "Its {count} withdrawals, {paid} in all, stay owed and lose their place in the order."
-            )]
+            );
+            let others = (payout.signer != state.active()?.epoch).then(|| {
+                format!("So do those of epoch {}'s other waiting payouts, if too few of its members are present to sign.", payout.signer)
+            });
+            [own].into_iter().chain(others).collect()
         }
         Action::Disburse { account, amount } => {
             let (reserve, floor) = (state.reserve().to_sat(), sat(state.params().reserve_floor.to_sat()));

@@ -154,7 +154,7 @@ fn a_sweep_does_not_get_the_last_of_the_wallet_and_a_later_payout_does() {
 }
 
 /// Bug 127. The wallet's one coin is in a sweep's child when fees rise again. That child is not raised, either because the
-/// rest is kept for payouts, or because the sweep may now wait for cheap fees.
+/// rest is kept for payouts, or because the sweep must wait while the estimates are above `max_fee_rate`.
 #[test]
 fn what_is_kept_for_payouts_is_not_left_in_the_overtaken_child_of_a_sweep() {
     for (may_wait, is_wiped) in [(false, false), (false, true), (true, false), (true, true)] {
@@ -177,13 +177,12 @@ fn what_is_kept_for_payouts_is_not_left_in_the_overtaken_child_of_a_sweep() {
         let payouts = [town.withdraw(1_000_000)];
         town.relay();
         if may_wait {
-            town.amend(&[
-                ("sweep_patience_blocks", 1_008),
-                ("max_fee_rate", 2_500),
-                ("min_deposit", 250_000),
-            ]);
+            town.amend(&[("max_fee_rate", 2_252), ("min_deposit", 250_000)]);
         }
         town.market(if may_wait { 1_800 } else { 450 });
+        if may_wait {
+            town.world.market = federation::FeeRate::per_vb(2_253);
+        }
         town.mine();
         if is_wiped {
             town.sponsors[0].wipe();
