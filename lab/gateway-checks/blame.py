@@ -38,9 +38,15 @@ def only_the_dead_are_called_missing(watcher: Watcher, devnet: Devnet) -> None:
     page = watcher.pages["desktop"]
     page.evaluate(RECORD_VERDICTS)
     devnet.kill("s1", "s2")
+    shown: list[str] = []
+
+    def members() -> Any:
+        shown.extend(alarm["message"] for alarm in devnet.get("alarms")["items"])
+        return devnet.get("members")
+
+    devnets.eventually(members, lambda it: sum(one["present"] for one in it["items"]) == 2)
     watcher.sees("#verdict", r"Act now.*Absent: s1, s2\..*1 too fewMissing: s1, s2\.")
-    devnets.eventually(lambda: devnet.get("members"), lambda it: sum(one["present"] for one in it["items"]) == 2)
-    shown = page.evaluate("[...verdicts]")
+    shown += page.evaluate("[...verdicts]")
     assert not any(re.search(r"(Missing:|Absent:|lacks|cannot sign:) (s\d, )*s[34]", it) for it in shown), shown
     for name in ["s1", "s2"]:
         devnet.start(name)
