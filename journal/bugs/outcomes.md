@@ -57,7 +57,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 231 † | An audit passes or fails on unconfirmed blocks | Partly fixed: a live one says when the members do not confirm its log ([538](538-an-audit-of-a-dropped-branch.md)). Its exit status is the same |
 | 62 | The trial of a release passes if a binary changes meanwhile | Open ([62](62-the-trial-of-a-release.md)) |
 | 108, K8 | Lists, balances and progress have no proof | Open ([108](108-a-part-of-a-list-passed-for-the-whole.md)). Another federation's balance is now refused ([477](477-another-federations-balance.md)) |
-| K10, L27 | A sweep that only miners lack is not announced again, and raises no alarm | Open |
+| K10, L27 | A sweep that only miners lack is not announced again, and raises no alarm | Announcing is fixed ([552](552-a-lost-sweep-was-not-announced-again.md)): `so_is_a_sweep_that_is_not_stuck_since_an_earlier_one_has_yet_to_settle`. The alarm still waits |
 | L10 | An audit without a cut's file passes the dropped branch | It now says that the members do not confirm it ([538](538-an-audit-of-a-dropped-branch.md)): `an_audit_says_when_the_members_do_not_confirm_its_log`. It cannot tell a cut from members that are down |
 | L20 | A stranger's late deposit fails the audit | Fixed while no bequest has failed ([438](438-a-late-deposit-fails-the-audit.md)): `a_late_fortune_is_no_shortfall_until_its_keys_holders_have_failed` |
 | L31 | At a founding, `status` misstates how many replicas it takes. The sponsor's configuration asks for Core 28, and the guide for 30 | Open. Core 28 to 30 are served better than they were ([491](491-a-small-child-kept-the-sponsor-out.md)) |
@@ -68,7 +68,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 |---|---|---|
 | 94, 17 | Spends that a reorganisation returns pin a payout for 14 days | Open ([94](94-spends-that-a-reorganisation-returns.md)): `known_bug_94_after_a_shallow_reorganisation_a_child_gets_past_two_spends_at_once` |
 | 323 † | Withdrawals wait behind an undone split, and the simulator counts that | Open ([323](323-a-wait-behind-an-undone-split.md)). Its seed was not played again |
-| 10 | A thin reserve stalls a handover | Open ([10](10-rises-in-fees-overdraw-the-reserve.md)): `known_bug_10_a_handover_that_costs_more_than_the_reserve_holds_ends_unaided` |
+| 10 | A thin reserve stalls a handover | Fixed down to `min_fee_rate` ([10](10-rises-in-fees-overdraw-the-reserve.md)). Below that only depositors could pay: `known_bug_10_a_handover_that_the_reserve_cannot_pay_at_the_lowest_rate_ends_unaided` |
 | 129 | Without estimates, the rate stays at the highest floor | Fixed ([447](447-the-rate-stayed-at-the-highest-floor.md)): `a_rate_that_only_floors_have_raised_falls_with_them` |
 | 305 † | A move that is undone after its signers have left never settles | Partly fixed ([305](305-leavers-and-an-undone-move.md)): `a_move_that_is_undone_after_its_signers_have_left_keeps_its_signatures`. Open for one that settles before the log has its signatures |
 | K11 | Steady load keeps out a withdrawal in parts | Fixed ([446](446-steady-load-keeps-parts-out.md)): `parts_queue_behind_ordinary_payouts_but_wait_for_other_parts`. Others' parts, or a full queue, still can |
@@ -78,7 +78,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 207 | Every running replica has its last block without a certificate | Open ([207](207-a-last-block-without-its-certificate.md)). Nobody has shown it, in 34 power cuts. A start now waits for the holder, and the runbook has a remedy that was never run |
 | 52c † | Requests expire after the clocks leap | Fixed for new federations off regtest ([52](52-when-an-assumption-fails.md)): `with_the_lifetime_for_real_coins_no_confirmed_leap_expires_a_fresh_request`. Open with a shorter lifetime, and a leap of over an hour still takes a cut |
 | 52b † | No vote ends the halt after a reorganisation beyond memory | Open ([52](52-when-an-assumption-fails.md)): `known_bug_52_a_vote_ends_the_halt_after_a_reorganisation_of_any_depth` |
-| 200 | A payout takes the young coins of a committee that has vanished | Open ([440](440-what-outside-testers-left-open.md)) |
+| 200 | A payout takes the young coins of a committee that has vanished | Fixed ([551](551-a-payout-took-a-vanished-committees-coins.md)): `an_old_committee_that_vanishes_whole_is_missed_before_its_coins_mature` |
 | K12, L2 † | All stops if the old committee falls below t before its relief | Open ([440](440-what-outside-testers-left-open.md)). It goes on once they return |
 | K13 | A key that a slow move has reached cannot be forfeited | Fixed ([389](389-a-key-that-cannot-be-forfeited.md)): `a_key_that_a_slow_move_has_reached_after_its_holders_left_can_be_forfeited`. Open if its holders swept only a part |
 | 230 | A node whose snapshot lacks a page waits for a restart | Open ([230](230-a-rotten-page-cost-every-snapshot.md)) |
@@ -101,11 +101,11 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 55, 57, 193, 41 | A solvent vault refuses or defers, after an outage or on a thin reserve | Open ([55](55-refused-after-an-outage.md), [57](57-a-prepaid-price-outruns-its-quote.md), [193](193-a-lack-of-coins-spent-the-reserve.md), [41](41-slow-blocks.md)) |
 | 20, 22, 82, 83, 174 | One lying or dead gateway leaves the client without a balance, progress or an address | Open ([20](20-follow-calls-a-paid-request-refused.md), [22](22-one-liar-beats-an-honest-gateway.md)). Quotes and deposits' fees are mended ([424](424-no-patience-for-a-restart.md), [479](479-a-dead-gateway-hides-a-refusal.md)) |
 | L3 | A payout in flight at the upgrade from rules 2 can never be raised | Open ([440](440-what-outside-testers-left-open.md)). It has no anchor output, and P1 forbids a replacement. That later payouts wait was refuted in two runs |
-| L5 | After a rotation in a fee spike, coins wait under the old key for a week | Open ([448](448-the-vault-waits-for-cheap-fees.md)): `known_bug_448_only_a_hundredth_of_the_vault_waits_for_cheap_fees` |
+| L5 | After a rotation in a fee spike, coins wait under the old key for a week | Fixed but for a hundredth of the vault ([448](448-the-vault-waits-for-cheap-fees.md)): `only_a_hundredth_of_the_vault_waits_for_cheap_fees` |
 | L6 | Sponsors idle while the log stands still | Open ([440](440-what-outside-testers-left-open.md)) |
 | L12 | Liars' junk fills every disk, and no alarm names them | Open |
 | L13 † | A cut was never tried at size, nor a split through the commands | Open |
-| L15 † | A healthy old key pays nothing while the new committee is down, and each payout of a dead one needs a vote | Open |
+| L15 † | A healthy old key pays nothing while the new committee is down, and each payout of a dead one needs a vote | The second is fixed ([551](551-a-payout-took-a-vanished-committees-coins.md)): `one_vote_passes_all_waiting_payouts_of_a_committee_that_has_vanished`. The first is open |
 | L17 | A sweep may starve again | Open: bug [35](35-starved-handover.md)'s case was not run again |
 | L25 | The client cannot fetch descriptors beyond 800,000 addresses | Open |
 | L28 | `cut new … *.replica` adds the operator's old card | Open. The runbook warns |
