@@ -171,5 +171,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 93 | [A newcomer's reading](93-a-newcomers-reading.md) | The documents sufficed to found, rotate, recover and upgrade, with guesses that they now spare the reader. | Yes |
 | 105 | [What counts as confirmed, and as synced](105-what-counts-as-confirmed.md) | Nothing is archived on a new committee's word alone, and a signer notes how far it has synced. | Yes |
 | 106 | [Readers try every source](106-readers-try-every-source.md) | The archive is read on a thread of its own, beside the replicas, and a node names what it lacks. | Yes |
-| 107 | [Sponsors that go on](107-sponsors-that-go-on.md) | A sponsor repeats its children, beats a rival's own rate, and waits for no disk. | Yes |
+| 107 | [Sponsors that go on](107-sponsors-that-go-on.md) | A sponsor repeats its children, and goes by its own node while the log stands still. | Yes |
 | 109 | [Who can sign](109-who-can-sign.md) | Margins go by a roll call and by the links between signers, in one place for all readers. | Yes |

@@ -8,7 +8,7 @@
 
 **Cause.** The saved request was compared with the command in all but its bound.
 
-**Fix.** It is not sent if its bound is higher. The error says that it may still be paid, and to sign no other.
+**Fix.** It is not sent if its bound is higher. [Bug 585](585-a-reruns-advice-paid-twice.md) mends what the command then says.
 
 **Test.** `a_saved_request_is_not_sent_under_a_lower_bound_than_its_own`, which failed before.
 

@@ -254,6 +254,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 448 | [After a rotation in a fee spike, the vault waits under the old key](448-the-vault-waits-for-cheap-fees.md) | fixed | A handover in a spike pays the spike's rate for 99% of the vault. |
 | 490 | [A child that miners had lost was never sent again](490-a-lost-child-was-never-sent-again.md) | partly fixed | One submission for each waiting child and block. |
 | 491 | [Under Core 28 to 30, a small child kept the sponsor's out](491-a-small-child-kept-the-sponsor-out.md) | partly fixed | Such an eviction costs up to about 1.5 times the evicted fee. |
+| 492 | [Sponsors idled while the log stood still](492-sponsors-idled-in-an-outage.md) | fixed | In an outage, one node's estimate sets the bid. |
 | 493 | [A sponsor hung behind one slow call or sync, and said that it was ready](493-a-stuck-sponsor-said-ready.md) | fixed | A long answer at under 1,000 bytes a second fails. |
 | 494 | [A stale cookie ended a starting signer](494-a-stale-cookie-ended-a-signer.md) | fixed | Nothing. |
 | 495 | [A forbidden call was blamed on the password, and the guide listed too few](495-a-forbidden-call-blamed-the-password.md) | fixed | Nothing. |
@@ -301,6 +302,11 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 600 | [The storm's judge rejected a rightful refusal of an opening](600-the-storm-rejected-a-rightful-refusal.md) | fixed | None to the system. |
 | 551 | [A payout took a vanished committee's coins, and each such payout needed a vote](551-a-payout-took-a-vanished-committees-coins.md) | fixed | An idle log is longer until an old key's last deposit is swept. |
 | 552 | [A sweep that miners had lost was not announced again](552-a-lost-sweep-was-not-announced-again.md) | fixed | Up to four more submissions a block for each member, when it has nothing else to submit. |
+| 585 | [A rerun with a lower `--max-fee` gave advice that paid twice](585-a-reruns-advice-paid-twice.md) | fixed | Such a rerun waits for `--patience` while the request is undecided. |
+| 586 | [The fee rate flapped while some members had no estimate](586-the-fee-rate-flapped.md) | fixed | A rate that floors have raised takes one more round of reports to fall. |
+| 587 | [A sponsor kept offering a coin that a reorganisation had undone](587-a-sponsor-offered-an-undone-coin.md) | fixed | None known. |
+| 588 | [A sponsor's own split pinned the payout that had funded it](588-a-sponsors-split-pinned-a-payout.md) | partly fixed | Such a coin is split `confirmation_depth` blocks later. |
+| 589 | [`sponsor drain` to its own address said that nothing was left](589-a-drain-to-itself.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

@@ -160,6 +160,8 @@ class Devnet:
         return {**row, "received": now_ms()}
 
     async def rpc(self, method, *params):
+        if method == "sim_fee_market":
+            self.record("market", rate=max([params[0], *params[2:]]), sent=now_ms())
         call = {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
         answer = await self.fetch(self.manifest["ledger"], call, self.rpc_s)
         if answer["status"] != 200 or answer["body"].get("error"):

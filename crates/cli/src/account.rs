@@ -186,8 +186,14 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
         let order = Order { to, amount, max_fee, federation: ours, patience };
         let tell = |price: &depositor::Price| eprintln!("{price}");
-        let request = order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await?;
-        let receipt = send(&request).await?;
+        let receipt = match order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await {
+            Ok(request) => send(&request).await?,
+            Err(error) => {
+                let withheld: depositor::Withheld = error.downcast()?;
+                eprintln!("{withheld}. Asking what has become of it");
+                withheld.look_up(&gateway, trust.as_ref(), patience).await?
+            }
+        };
         format.print_as(&receipt, &receipt)
     };
     // Without the genesis file, an address is checked only against the network that the gateways name.

@@ -52,7 +52,7 @@ pub struct Order {
 impl Order {
     /// The one signed request for this order. It is on disk before it is ever sent, and is read from there ever
     /// after: the federation pays a request at most once, so the same file can never pay twice.
-    /// `tell` hears the price of a new request, and the bound that is signed.
+    /// `tell` hears the price of a new request, and the bound that is signed. The error may be [`Withheld`].
     pub async fn request(
         self,
         gateway: &Client,
@@ -66,12 +66,9 @@ impl Order {
             let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
                 && request.address == to.to_string();
             ensure!(same, "{} holds another request; use a new file for each", file.display());
-            ensure!(
-                max_fee.is_none_or(|asked| request.max_fee.is_none_or(|signed| signed <= asked)),
-                "{} is signed with a higher `--max-fee`, so it was not sent again. It may still be paid until it expires, \
-                 so sign no other before then. `custody account follow` sends it as it is",
-                file.display()
-            );
+            if max_fee.zip(request.max_fee).is_some_and(|(asked, signed)| signed > asked) {
+                return Err(Withheld(request).into());
+            }
             Ok(request)
         };
         if file.try_exists()? {
@@ -102,6 +99,56 @@ impl Order {
             // Another run of this command has been quicker. To sign into another file would pay twice.
             Err(_) if read_request(file).is_ok_and(|other| other.id != request.id) => saved(),
             written => written.map(|()| request),
+        }
+    }
+}
+
+/// A saved request that must not be sent again, since it allows a higher price than the order does.
+#[derive(Debug)]
+pub struct Withheld(SignedRequest);
+
+impl std::error::Error for Withheld {}
+
+impl fmt::Display for Withheld {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("The saved request is signed with a higher `--max-fee`, so it is not sent again")
+    }
+}
+
+impl Withheld {
+    /// What has become of it, with the same trust as [`send`]. No gateway gets to see the request.
+    pub async fn look_up(
+        &self,
+        gateways: &Client,
+        trust: Option<&Trust>,
+        patience: Duration,
+    ) -> Result<Receipt> {
+        let request = &self.0;
+        let unknown = |why: anyhow::Error| {
+            anyhow!(
+                "its fate is unknown, and it may have been paid already, so sign no other. `custody account follow` sends \
+                 it as it is. With `--genesis`, this command tells its fate once it is decided or has expired: {why:#}"
+            )
+        };
+        if let Some(trust) = trust {
+            let fate = proven::fate(gateways, trust, request, patience).await.map_err(unknown)?;
+            return Ok(Receipt::new(request, Some(trust), acceptance(fate)?));
+        }
+        let ask = async |gateway: &Client| {
+            let word = gateway.withdrawal(&request.account, request.id).await?;
+            let word = word.context("a gateway knows of no decision")?;
+            let is_ours = (word.account, word.id, word.amount)
+                == (request.account, request.id, request.amount)
+                && word.address.as_ref().is_none_or(|address| *address == request.address);
+            ensure!(is_ours, "a gateway has other contents under its id");
+            Ok(match word.status {
+                WithdrawalStatus::Refused => Err(word.reason.map(|it| it.to_string()).unwrap_or_default()),
+                _ => Ok((word.sequence.context("a gateway names no number")?, word.fee)),
+            })
+        };
+        match until_unanimous(gateways, patience, ask, Clone::clone).await.map_err(unknown)?.remove(0) {
+            Ok(accepted) => Ok(Receipt::new(request, None, accepted)),
+            Err(reason) => Err(refused_on_trust(reason)),
         }
     }
 }
@@ -279,6 +326,24 @@ pub struct Receipt {
     proven: bool,
 }
 
+impl Receipt {
+    /// With `trust`, the acceptance is proven, so the owner of an opened address is remembered.
+    fn new(request: &SignedRequest, trust: Option<&Trust>, (sequence, fee): (Sequence, Amount)) -> Self {
+        let (&SignedRequest { account, id, .. }, proven) = (request, trust.is_some());
+        let owner = request
+            .address
+            .parse()
+            .ok()
+            .filter(|_| request.kind() == RequestKind::Opening)
+            .map(|AccountName(it)| it);
+        let number = owner.map(|_| AddressNumber(sequence.0 as u32));
+        if let (Some(trust), Some(owner), Some(number)) = (trust, owner, number) {
+            ownership::remember(trust, owner, number);
+        }
+        Self { status: WithdrawalStatus::Accepted, account, id, sequence, number, owner, fee, proven }
+    }
+}
+
 impl fmt::Display for Receipt {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, sequence, fee, proven, .. } = self;
@@ -306,22 +371,11 @@ pub async fn send(
     request: &SignedRequest,
     patience: Duration,
 ) -> Result<Receipt> {
-    let (&SignedRequest { account, id, .. }, proven) = (request, trust.is_some());
-    let (sequence, fee) = match trust {
+    let accepted = match trust {
         Some(trust) => send_until_proven(gateway, trust, request, patience).await?,
         None => send_on_trust(gateway, request, patience).await?,
     };
-    let owner = request
-        .address
-        .parse()
-        .ok()
-        .filter(|_| request.kind() == RequestKind::Opening)
-        .map(|AccountName(it)| it);
-    let number = owner.map(|_| AddressNumber(sequence.0 as u32));
-    if let (Some(trust), Some(owner), Some(number)) = (trust, owner, number) {
-        ownership::remember(trust, owner, number);
-    }
-    Ok(Receipt { status: WithdrawalStatus::Accepted, account, id, sequence, number, owner, fee, proven })
+    Ok(Receipt::new(request, trust, accepted))
 }
 
 async fn send_until_proven(
@@ -342,7 +396,11 @@ async fn send_until_proven(
         fate = proven::fate(gateway, trust, request, patience) => fate,
         never = deliver => never,
     };
-    match fate.map_err(|error| undecided(format!("nothing is proven: {error:#}")))? {
+    acceptance(fate.map_err(|error| undecided(format!("nothing is proven: {error:#}")))?)
+}
+
+fn acceptance(fate: Fate) -> Result<(Sequence, Amount)> {
+    match fate {
         Fate::Accepted(sequence, fee) => Ok((sequence, fee)),
         Fate::Refused(reason, price) => Err(refused(reason, price)),
         Fate::Displaced => Err(refused("the account has used this id for other contents", None)),
@@ -389,9 +447,12 @@ async fn send_on_trust(
             Err(why) => reasons.insert(format!("{why}{}", mention(why.problem().and_then(|it| it.price)))),
         };
     }
-    bail!(
-        "refused for good, unless every gateway lies, so check with `--genesis` before you sign another: {}",
-        Vec::from_iter(reasons).join("; or, by another gateway's word: ")
+    Err(refused_on_trust(Vec::from_iter(reasons).join("; or, by another gateway's word: ")))
+}
+
+fn refused_on_trust(why: String) -> anyhow::Error {
+    anyhow!(
+        "refused for good, unless every gateway lies, so check with `--genesis` before you sign another: {why}"
     )
 }
 

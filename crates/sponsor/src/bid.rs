@@ -42,6 +42,13 @@ impl Market {
         }
     }
 
+    /// What the sponsor's own node says, within the bounds of a state that may be old.
+    pub fn seen(state: &State, tip: Height, estimate: Option<FeeRate>) -> Self {
+        let rate = estimate.unwrap_or(state.market_fee_rate()).min(state.params().max_fee_rate);
+        let bid = state.params().bid(rate);
+        Self { enough: rate.min(bid), bid, tip, ..Self::of(state) }
+    }
+
     pub fn is_met(&self, fee: Amount, vbytes: u64) -> bool {
         fee >= self.enough.of(vbytes)
     }

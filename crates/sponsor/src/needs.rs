@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Txid};
 use chain::{Error, MempoolEntry};
-use federation::{Planned, State, vault::Flight};
+use federation::{Height, Planned, State, vault::Flight};
 
 use crate::Node;
 
@@ -21,12 +21,23 @@ pub(crate) struct Need<'a> {
 
 /// The needs, the most pressing first.
 pub(crate) fn find<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec<Need<'a>>, Error> {
-    look_up(state, with_ancestors(state), node)
+    look_up(state, with_ancestors(state, state.bumpable()), node)
+}
+
+/// The same when the log cannot say what is stuck: every payout that a block up to `tip` has passed over.
+pub(crate) fn passed_over<'a>(
+    state: &'a State,
+    tip: Height,
+    node: &mut impl Node,
+) -> Result<Vec<Need<'a>>, Error> {
+    let payouts = state.vault().flights().filter(|it| it.planned.is_payout());
+    let late = payouts.filter(|it| it.planned.planned_tip < tip || state.is_stuck(it));
+    look_up(state, with_ancestors(state, late.collect()), node)
 }
 
 /// The stuck reshapes that no withdrawal waits for, also those that must not be raised now.
 pub(crate) fn reshapes<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec<Need<'a>>, Error> {
-    let urgent = with_ancestors(state).into_iter().filter(|(_, is_urgent)| *is_urgent);
+    let urgent = with_ancestors(state, state.bumpable()).into_iter().filter(|(_, is_urgent)| *is_urgent);
     let urgent: BTreeSet<_> = urgent.map(|(flight, _)| flight.planned.number).collect();
     let others = state.stuck().filter(|(flight, _)| !urgent.contains(&flight.planned.number));
     look_up(state, others.map(|(flight, _)| (flight, false)).collect(), node)
@@ -58,9 +69,9 @@ fn look_up<'a>(
 }
 
 /// What may be bumped, with its ancestors that are in flight again, and whether a withdrawal waits for each.
-fn with_ancestors(state: &State) -> Vec<(&Flight, bool)> {
+fn with_ancestors<'a>(state: &'a State, flights: Vec<&'a Flight>) -> Vec<(&'a Flight, bool)> {
     let (payouts, reshapes): (Vec<_>, Vec<_>) =
-        state.bumpable().into_iter().partition(|flight| flight.planned.is_payout());
+        flights.into_iter().partition(|flight| flight.planned.is_payout());
     let (mut all, mut seen) = (Vec::new(), BTreeSet::new());
     for (mut open, is_urgent) in [(payouts, true), (reshapes, false)] {
         while let Some(flight) = open.pop() {

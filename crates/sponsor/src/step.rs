@@ -8,7 +8,7 @@ use std::{
 use bitcoin::{Amount, BlockHash, OutPoint, Transaction, Txid};
 use chain::{Error, MempoolEntry};
 use federation::{
-    State,
+    FeeRate, Height, State,
     coin::Coin,
     transaction::{HOOK, MAX_VBYTES},
 };
@@ -20,6 +20,7 @@ use crate::{
     needs::{self, Need},
     purse::{Purse, value_needed},
     upkeep::{Limits, Upkeep},
+    wallet::{Kind, Row},
 };
 
 /// How many transactions a sponsor is ready to help in one block, unless its operator says otherwise.
@@ -79,11 +80,19 @@ pub enum Problem {
     Refused(String),
 }
 
+/// Who says what is stuck, and what the market asks.
+#[derive(Clone, Copy, PartialEq)]
+enum Guide {
+    Log,
+    /// With its estimate, if it has one.
+    OwnNode(Option<FeeRate>),
+}
+
 /// A child that is about to be made.
 struct Job<'a> {
     need: &'a Need<'a>,
     bid: Bid,
-    /// The coins of our own child that it replaces.
+    /// The confirmed coins of our own child that it replaces.
     replaced: Vec<Coin>,
 }
 
@@ -127,6 +136,21 @@ impl Sponsor {
     /// Gives a child to each transaction that `state` calls stuck and that needs one. Call it after each block of the
     /// ledger, and now and then while anything is stuck. An error is the node's, and the next step makes up for it.
     pub fn step(&mut self, state: &State, node: &mut impl Node) -> Result<Report, Error> {
+        self.step_by(Guide::Log, state, node)
+    }
+
+    /// The same for a `state` that may be old, as in an outage. It helps only payouts, and goes by the node's `estimate`
+    /// if there is one. A child is safe in any state, since it spends nothing of the vault's but the hook.
+    pub fn step_alone(
+        &mut self,
+        state: &State,
+        estimate: Option<FeeRate>,
+        node: &mut impl Node,
+    ) -> Result<Report, Error> {
+        self.step_by(Guide::OwnNode(estimate), state, node)
+    }
+
+    fn step_by(&mut self, guide: Guide, state: &State, node: &mut impl Node) -> Result<Report, Error> {
         let before = self.wallet.last_block();
         let mut report = Report { is_reading: !self.read(node)?, ..Report::default() };
         self.steps += 1;
@@ -139,10 +163,13 @@ impl Sponsor {
         }
         report.is_node_behind =
             self.height().max(self.wallet.first_block()) < state.settled_height().0 as u32;
-        let market = Market::of(state);
+        let tip = Height(self.height().into());
+        let (market, needs) = match guide {
+            Guide::Log => (Market::of(state), needs::find(state, node)?),
+            Guide::OwnNode(rate) => (Market::seen(state, tip, rate), needs::passed_over(state, tip, node)?),
+        };
         let max_vbytes = MAX_VBYTES.min(state.params().block_vbytes / 2);
         let limits = Limits { rate: market.bid, max_vbytes, evicted: Amount::ZERO };
-        let needs = needs::find(state, node)?;
         let waiting: BTreeSet<Txid> =
             needs.iter().flat_map(|need| &need.children).map(|(txid, _)| *txid).collect();
         self.children.retain(|txid, _| waiting.contains(txid));
@@ -152,8 +179,8 @@ impl Sponsor {
         }
         if needs.iter().all(|need| market.is_met_by(need)) {
             self.short_since = None;
-            if needs.is_empty() && is_fresh {
-                report.upkeep = self.restock(limits, node)?;
+            if needs.is_empty() && is_fresh && guide == Guide::Log {
+                report.upkeep = self.restock(state, limits, node)?;
             }
             return Ok(report);
         }
@@ -231,8 +258,11 @@ impl Sponsor {
         reshapes.retain(|need| !market.is_met_by(need));
         self.recognise_children(&reshapes, &mut Purse::survey(&self.wallet, node)?, node)?;
         let children = reshapes.iter().flat_map(|need| &need.children);
-        let mut ours: Vec<_> =
-            children.filter_map(|(txid, entry)| Some((self.children.get(txid)?, entry.fees.base))).collect();
+        let mut ours: Vec<_> = children
+            .filter_map(|(txid, entry)| {
+                Some((self.wallet.still_held(self.children.get(txid)?), entry.fees.base))
+            })
+            .collect();
         ours.sort_by_key(|(coins, fee)| Reverse(total(coins).checked_sub(*fee)));
         let (mut coins, wish) = (Vec::new(), lacking.iter().copied().sum::<Amount>() * 2);
         for (spent, fee) in ours.into_iter().take(MAX_RECLAIMED) {
@@ -290,8 +320,8 @@ impl Sponsor {
             } else if !need.is_urgent && with_this > for_reshapes {
                 report.give_up(need, Problem::KeptForPayouts);
             } else {
-                let replaced = ours(need).map(|(txid, _)| self.children[txid].clone()).unwrap_or_default();
-                jobs.push(Job { need, bid, replaced });
+                let replaced = ours(need).map(|(txid, _)| self.wallet.still_held(&self.children[txid]));
+                jobs.push(Job { need, bid, replaced: replaced.unwrap_or_default() });
                 pledged = with_this;
             }
         }
@@ -335,9 +365,24 @@ impl Sponsor {
         Ok(())
     }
 
-    /// Makes pieces ahead, one transaction at a time.
-    fn restock(&mut self, limits: Limits, node: &mut impl Node) -> Result<Option<(Txid, Amount)>, Error> {
-        let Some(upkeep) = limits.restock(&self.wallet.coins().collect(), self.wanted_coins) else {
+    /// Makes pieces ahead, one transaction at a time. What an unsettled transaction of the vault or its child has paid us is
+    /// left alone: after a reorganisation, its spend would be a descendant that no child can afford to evict.
+    fn restock(
+        &mut self,
+        state: &State,
+        limits: Limits,
+        node: &mut impl Node,
+    ) -> Result<Option<(Txid, Amount)>, Error> {
+        let unsettled =
+            self.wallet.rows().filter(|(height, _)| u64::from(*height) > state.settled_height().0);
+        let is_tied = |row: &&Row| {
+            matches!(row.kind, Kind::Child { .. }) || state.vault().flight_of(&row.txid).is_some()
+        };
+        let tied: BTreeSet<Txid> =
+            unsettled.map(|(_, row)| row).filter(is_tied).map(|row| row.txid).collect();
+        let may_spend = |coin: &Coin| !tied.contains(&coin.outpoint.txid);
+        let Some(upkeep) = limits.restock(&self.wallet.coins().collect(), self.wanted_coins, may_spend)
+        else {
             return Ok(None);
         };
         if !Purse::survey(&self.wallet, node)?.busy.is_empty() {

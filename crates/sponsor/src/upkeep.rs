@@ -66,7 +66,12 @@ impl Limits {
 
     /// While nothing is stuck: once a quarter of the `wanted` pieces are used up, makes new ones from worn pieces and
     /// from large coins. Pieces take at most half of the balance.
-    pub fn restock(&self, coins: &BTreeSet<Coin>, wanted: u64) -> Option<Upkeep> {
+    pub fn restock(
+        &self,
+        coins: &BTreeSet<Coin>,
+        wanted: u64,
+        may_spend: impl Fn(&Coin) -> bool,
+    ) -> Option<Upkeep> {
         let half = coins.iter().map(|coin| coin.amount).sum::<Amount>() / 2;
         let piece = (half / wanted).max(MIN_PIECE);
         let wanted = (half.to_sat() / piece.to_sat()).min(wanted) as usize;
@@ -74,10 +79,11 @@ impl Limits {
         if 4 * stock >= 3 * wanted || self.rate.of(OUTPUT_VBYTES) > piece / CHEAP_FRACTION {
             return None;
         }
-        let worn = coins.iter().rev().filter(|coin| coin.amount < piece / 2 && self.is_worth_spending(coin));
+        let spendable = || coins.iter().rev().filter(|coin| may_spend(coin));
+        let worn = spendable().filter(|coin| coin.amount < piece / 2 && self.is_worth_spending(coin));
         let mut taken: Vec<Coin> =
             worn.take((self.max_vbytes / 2 / INPUT_VBYTES) as usize).copied().collect();
-        let large = coins.last().filter(|coin| coin.amount >= piece * 4);
+        let large = spendable().next().filter(|coin| coin.amount >= piece * 4);
         taken.extend(large.filter(|_| total(&taken) < piece * (wanted - stock) as u64));
 
         let sizes =

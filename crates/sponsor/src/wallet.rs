@@ -88,7 +88,15 @@ impl Wallet {
         mature.map(|(&outpoint, held)| Coin::new(held.amount, outpoint))
     }
 
-    /// Their sum.
+    /// Those of these coins that it still has. A reorganisation may have undone the others.
+    pub(crate) fn still_held(&self, coins: &[Coin]) -> Vec<Coin> {
+        let is_held = |coin: &&Coin| {
+            self.coins.get(&coin.outpoint).is_some_and(|it| it.mature_at <= self.next_height())
+        };
+        coins.iter().filter(is_held).copied().collect()
+    }
+
+    /// The sum of [`Self::coins`].
     pub fn balance(&self) -> Amount {
         self.coins().map(|coin| coin.amount).sum()
     }

@@ -1,5 +1,10 @@
 //! The stand-in ledger's methods for tests. Core has none of them, and no federation node may call them.
 
+use std::{
+    sync::{Arc, Mutex},
+    time::SystemTime,
+};
+
 use bitcoin::{Address, BlockHash, Network, ScriptBuf, Transaction, TxOut, Txid};
 use chain::{Client, Error, decode};
 use serde::{Deserialize, Serialize};
@@ -35,12 +40,13 @@ impl Submission {
 #[derive(Clone, Debug)]
 pub struct Sim {
     client: Client,
+    markets: Arc<Mutex<Vec<(SystemTime, f64)>>>,
 }
 
 impl Sim {
     /// Calls through `client`.
     pub fn new(client: Client) -> Self {
-        Self { client }
+        Self { client, markets: Arc::default() }
     }
 
     /// The client, for Core's methods.
@@ -79,12 +85,23 @@ impl Sim {
 
     /// Has other people bid `sat_per_vbyte` for `share` (0 to 1) of each block, and moves the fee estimate.
     pub async fn fee_market(&self, sat_per_vbyte: f64, share: f64) -> Result<(), Error> {
+        self.note_market(sat_per_vbyte);
         self.client.call("sim_fee_market", json!([sat_per_vbyte, share])).await
     }
 
     /// Other people fill every block and the mempool at this rate, so that what pays less is evicted and refused.
     pub async fn crowd(&self, sat_per_vbyte: f64) -> Result<(), Error> {
+        self.note_market(sat_per_vbyte);
         self.client.call("sim_fee_market", json!([sat_per_vbyte, 1, sat_per_vbyte])).await
+    }
+
+    /// When this handle or a clone of it asked for which market, in sat/vB.
+    pub fn markets(&self) -> Vec<(SystemTime, f64)> {
+        self.markets.lock().expect("nothing panics with this lock").clone()
+    }
+
+    fn note_market(&self, sat_per_vbyte: f64) {
+        self.markets.lock().expect("nothing panics with this lock").push((SystemTime::now(), sat_per_vbyte));
     }
 
     /// One page of the record. It may be shorter than `limit`; only an empty page means the end.

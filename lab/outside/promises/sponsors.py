@@ -1,22 +1,36 @@
 """Fees are raised from outside the vault, by children that spend a hook."""
 
 from collections.abc import Iterator
+from math import ceil
 
 from facts import Facts, is_sponsor
 from record import HOOK
 
-from .prices import fee_at, rates
+from .prices import clamp, fee_at, rates
 
 CLAUSES = {
     "wallet": "a sponsor's own transaction spends no coin of the vault, and a child has one output, to its wallet",
-    "cap": "a child pays at most the highest bid so far, for its parent, the largest pin and itself",
+    "cap": "a child pays at most the highest bid so far, for its parent, the largest pin and itself. "
+    "The ledger's own market counts only while the log lags",
 }
 
 EXTRA_VBYTES = 1_000 + 153
 
 
+def bid_in_a_lag(facts: Facts, time: float) -> int:
+    """The bid for the ledger's highest market so far, if fewer than t members had reported the ledger's tip. Else 0."""
+    blocks = {position: block for position, block in facts.log.items() if block.time <= time}
+    committee, tip = facts.committee(facts.ceremony_of(facts.epoch_at(max(blocks))["epoch"])), facts.highest_tip(time)
+    reports = (entry for block in blocks.values() for entry in block.entries if entry.kind == "report")
+    abreast = {each.author for each in reports if each.tip >= tip} & {card["identity"] for card in committee["members"]}
+    market = max((ceil(row["rate"] * 1000) for row in facts.rows["market"] if row["sent"] <= time), default=0)
+    is_lagging = len(abreast) < committee["threshold"]
+    return clamp(facts.params_at(max(blocks)), market + market // 4 + 2_000) if market and is_lagging else 0
+
+
 def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
     bids, _ = rates(facts)
+    first_sent: dict[str, float] = {}
     for row, transaction in facts.submitted:
         if not is_sponsor(row["user"]) or transaction.txid in facts.planned_at:
             continue
@@ -28,4 +42,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
             # The log's clock may be a little ahead of the ledger's.
             highest = max(bid for at, bid in bids.items() if facts.log[at].time <= row["unix_us"] / 1000 + 1_000)
             fee, cap = facts.fee(transaction), fee_at(highest, parent.vbytes + EXTRA_VBYTES)
+            sent = first_sent.setdefault(transaction.txid, row["unix_us"] / 1000)
+            if fee > cap:
+                cap = max(cap, fee_at(bid_in_a_lag(facts, sent), parent.vbytes + EXTRA_VBYTES))
             yield "cap", fee <= cap, (transaction.txid, fee, cap)

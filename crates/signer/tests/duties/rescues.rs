@@ -471,3 +471,35 @@ fn a_rate_that_only_floors_have_raised_falls_with_them() {
         assert_eq!(world.state.estimated_fee_rate(), due);
     }
 }
+
+impl World {
+    /// The log's rate gets to this one, and then never leaves it.
+    #[track_caller]
+    fn assert_the_rate_rests_at(&mut self, sat_per_vbyte: u64) {
+        self.run_for(ms(10_000));
+        for _ in 0..2_000 {
+            assert_eq!(self.state.estimated_fee_rate(), federation::FeeRate::per_vb(sat_per_vbyte));
+            self.run_for(ms(5));
+        }
+    }
+}
+
+/// Bug 586. `max_fee_rate` is 30 here.
+#[test]
+fn members_without_an_estimate_leave_alone_a_rate_that_estimates_uphold() {
+    for (members, blind, floor, market) in
+        [(4, 2, 5, 100), (4, 2, 5, 20), (4, 2, 0, 600), (7, 4, 5, 20), (7, 4, 5, 600)]
+    {
+        let mut world = World::funded(members, members, 400);
+        world.net.nodes[..blind].iter_mut().for_each(|node| node.estimates = false);
+        world.raise_fees(floor, true);
+        world.run_for(ms(10_000));
+        world.ledger.set_fee_market(FeeMarket { rate: Rate(market * 1_000), share: 1.0 });
+        world.assert_the_rate_rests_at(market);
+
+        // Nor does the rate from before the floor come back when the estimates go.
+        world.mine(3);
+        world.net.nodes.iter_mut().for_each(|node| node.estimates = false);
+        world.assert_the_rate_rests_at(market.min(30));
+    }
+}

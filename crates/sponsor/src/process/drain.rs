@@ -67,6 +67,7 @@ pub fn drain(
         "the sponsor is running, and counts on these coins: stop it first"
     );
     let key = setup.unlock()?;
+    ensure!(to != key.script().as_script(), "nothing was sent: `--to` is the sponsor's own address");
     let mut wallet = setup.wallet(key.script());
     node.catch_up(&mut wallet, progress)?;
     let (until, _) =

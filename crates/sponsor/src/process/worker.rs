@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use bitcoin::{Amount, BlockHash};
-use federation::{State, transaction::MAX_VBYTES};
+use federation::{FeeRate, State, estimate::TARGET_BLOCKS, transaction::MAX_VBYTES};
 use follower::Progress;
 use service::Probes;
 use tokio::sync::watch;
@@ -38,6 +38,8 @@ pub(super) struct Worker {
     readiness: Sender<Option<String>>,
     progress: Progress,
     saver: SyncSender<Wallet>,
+    /// The node's estimate after a block. It is asked only while the log lags.
+    estimate: (Option<(u32, BlockHash)>, Option<FeeRate>),
     low_balance: Option<Amount>,
     /// The block that the gauges reflect.
     measured: Option<(u32, BlockHash)>,
@@ -77,6 +79,7 @@ impl Worker {
             readiness: readiness::start(probes, LONGEST_ROUND)?,
             progress,
             saver: saver::start(setup.wallet_file())?,
+            estimate: (None, None),
             low_balance: setup.config.low_balance,
             measured: None,
             saves: Pace::default(),
@@ -115,14 +118,20 @@ impl Worker {
         if std::mem::replace(&mut self.measured, wallet.last_block()) != wallet.last_block() {
             gauges::wallet(wallet);
         }
-        // An old state has old fee rates.
-        if !self.progress.is_caught_up() {
+        let is_caught_up = self.progress.is_caught_up();
+        let state = Arc::clone(&states.borrow());
+        if !is_caught_up {
+            let has_payouts = state.vault().flights().any(|flight| flight.planned.is_payout());
+            let is_rate_old = has_payouts && state.tip().0 < u64::from(height);
+            let estimate = if is_rate_old { self.estimate(&state)? } else { None };
+            let report = self.sponsor.step_alone(&state, estimate, &mut self.node)?;
+            self.tell(&report);
             let doubt = self.progress.doubt().map(|doubt| format!(": {doubt}")).unwrap_or_default();
             return Ok(Some(format!("it has not caught up with the log{doubt}")));
         }
-        let state = Arc::clone(&states.borrow());
         let report = self.sponsor.step(&state, &mut self.node)?;
-        self.tell(&report, &state);
+        self.check_balance(&state);
+        self.tell(&report);
         let settled = state.settled_height();
         ensure!(
             !report.is_node_behind,
@@ -131,7 +140,15 @@ impl Worker {
         Ok(None)
     }
 
-    fn tell(&mut self, report: &Report, state: &State) {
+    fn estimate(&mut self, state: &State) -> Result<Option<FeeRate>> {
+        let block = self.sponsor.wallet().last_block();
+        if self.estimate.0 != block {
+            self.estimate = (block, self.node.bounded_estimate(TARGET_BLOCKS, state.params().block_vbytes)?);
+        }
+        Ok(self.estimate.1)
+    }
+
+    fn tell(&mut self, report: &Report) {
         for (parent, child, fee) in &report.children {
             info!(%parent, %child, fee = fee.to_sat(), "raised a transaction's fee");
         }
@@ -151,14 +168,17 @@ impl Worker {
             };
             warn!(%txid, in_all = report.unhelped.len(), "a stuck transaction has no child: {why}");
         }
+        // Last, so that whoever sees the gauge finds the reason in the log.
+        gauges::report(report);
+    }
+
+    fn check_balance(&mut self, state: &State) {
         let low = self.low_balance.unwrap_or(cap(state.params().max_fee_rate, MAX_VBYTES) * LOW_BALANCE_CAPS);
         gauges::low_balance(low);
         let balance = self.sponsor.wallet().balance();
         if balance < low && self.low.is_due(WARNING_INTERVAL) {
             warn!(balance = balance.to_sat(), low = low.to_sat(), "the wallet is low: pay its address");
         }
-        // Last, so that whoever sees the gauge finds the reason in the log.
-        gauges::report(report);
     }
 
     fn save(&mut self) {

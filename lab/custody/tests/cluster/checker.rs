@@ -247,6 +247,17 @@ const LIES_WITH_PRICES: &[Lie] = &[
 const BREACHES: &[Breach] = &[
     ("does not stay within", |history| rewrite(history, child(history), |it| it.output[0].script_pubkey = Key([1; 32]).script())),
     ("where a sponsor may pay", |history| rewrite(history, child(history), |it| it.output[0].value -= Amount::from_sat(200_000))),
+    // The ledger's market excuses nothing while the log keeps up.
+    ("where a sponsor may pay", |history| {
+        history.markets.insert(0, (0, federation::FeeRate::per_vb(400)));
+        history.tips.truncate(1);
+        rewrite(history, child(history), |it| it.output[0].value -= Amount::from_sat(200_000));
+    }),
+    // Nor does a lag excuse more than the bid for that market.
+    ("where a sponsor may pay", |history| {
+        history.tips = vec![(0, Height(1_000_000))];
+        rewrite(history, child(history), |it| it.output[0].value -= Amount::from_sat(200_000));
+    }),
     ("never had the signatures", |history| {
         silence(history, |said| matches!(said, Statement::Signed { .. }));
         history.log.iter_mut().for_each(|block| block.time_us += 10_000_000);

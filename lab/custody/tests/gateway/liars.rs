@@ -120,6 +120,25 @@ impl Depositor {
     }
 }
 
+/// Bug 585.
+#[tokio::test]
+async fn a_rerun_under_a_lower_bound_reads_the_fate_and_sends_nothing() {
+    let (depositor, honest) = (Depositor::new(), honest().await);
+    assert!(depositor.withdraw(10_000, &[&honest]).await.0);
+    let rerun = format!("withdraw --to {OURS} --amount 10000 --request 10000 --max-fee 500");
+    let (succeeded, said) = depositor.run(&rerun, &[&gateway("send", json!({"sequence": 8})).await]).await;
+    assert!(succeeded && said.contains("accepted for good, as number 7"), "{said}");
+
+    // These would accept it, if it were sent.
+    let unknown = gateway("withdrawals", problem(404, "not_found", "")).await;
+    let denies = gateway("withdrawals", json!({"status": "refused", "sequence": null})).await;
+    let other = gateway("withdrawals", json!({"address": THIEFS})).await;
+    for gateways in [&[&*unknown][..], &[&unknown, &honest], &[&denies, &honest], &[&other]] {
+        let (succeeded, said) = depositor.run(&rerun, gateways).await;
+        assert!(!succeeded && said.contains("may have been paid already, so sign no other."), "{said}");
+    }
+}
+
 #[tokio::test]
 async fn no_liar_makes_follow_show_a_false_fate() {
     let (depositor, honest) = (Depositor::new(), honest().await);

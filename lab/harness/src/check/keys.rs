@@ -28,7 +28,7 @@ pub(super) struct Activation<'a> {
     started: Position,
     /// Where its dealers were fixed.
     fixed: Position,
-    activated: Position,
+    pub(super) activated: Position,
 }
 
 pub(super) fn proposals(history: &History) -> HashMap<Digest, &Motion> {

@@ -22,7 +22,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-pub(crate) use self::prices::highest_bid;
+pub(crate) use self::prices::{bid_in_a_lag, highest_bid};
 use crate::{History, history::ledger::Ledger};
 
 /// One bug can break a promise a million times.

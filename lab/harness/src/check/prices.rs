@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use federation::{
-    Amount, Body, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement,
+    Amount, Body, Entry, Event, FeeRate, Height, Key, Params, Request, Sequence, Statement,
     deposits::{Deposit, HoldReason},
 };
 
@@ -48,8 +48,7 @@ fn events<'a>(
         }
         let params = terms.at(block.position);
         for market in reported.into_iter().flat_map(|Rates(least, most)| [least, most]) {
-            let bid = market + market / 4 + FeeRate::per_vb(2);
-            widen(&mut rates, bid.clamp(params.min_fee_rate, params.max_fee_rate));
+            widen(&mut rates, bid(params, market));
         }
         let rates = rates.unwrap_or(Rates(FeeRate::default(), FeeRate::default()));
         block.events.iter().map(move |event| (params, rates, event))
@@ -60,6 +59,26 @@ fn events<'a>(
 pub(crate) fn highest_bid(history: &History) -> FeeRate {
     let (terms, _) = super::amendments::follow(history, &super::keys::activations(history));
     events(history, &terms).last().map(|(_, Rates(_, most), _)| most).unwrap_or_default()
+}
+
+/// The bid for the ledger's highest market until then, if the log lagged at that time: fewer than t members had reported
+/// the ledger's tip. Tips are noted a moment late, so those before the log's next block count.
+pub(crate) fn bid_in_a_lag(history: &History, time_us: u64) -> Option<FeeRate> {
+    let market = history.markets.iter().filter(|(at, _)| *at <= time_us).map(|(_, rate)| *rate).max()?;
+    let (before, after) = history.log.split_at(history.log.partition_point(|it| it.time_us <= time_us));
+    let next_us = after.first().map_or(u64::MAX, |block| block.time_us);
+    let (_, tip) = history.tips.iter().rfind(|(at, _)| *at <= next_us)?;
+    let has_tip = |entry: &&Entry| matches!(entry.body(), Body::Statement(Statement::Report(report)) if report.observation.tip >= *tip);
+    let abreast: HashSet<_> =
+        before.iter().flat_map(|it| &it.entries).filter(has_tip).map(Entry::author).collect();
+    let (position, activations) = (before.last()?.position, super::keys::activations(history));
+    let committee = activations.iter().rfind(|it| it.activated <= position)?.committee?;
+    let (terms, _) = super::amendments::follow(history, &activations);
+    (abreast.len() < committee.threshold()).then(|| bid(terms.at(position), market))
+}
+
+fn bid(params: &Params, market: FeeRate) -> FeeRate {
+    (market + market / 4 + FeeRate::per_vb(2)).clamp(params.min_fee_rate, params.max_fee_rate)
 }
 
 fn widen(rates: &mut Option<Rates>, rate: FeeRate) {

@@ -42,6 +42,8 @@ pub struct History {
     pub chain: Vec<Arc<Block>>,
     /// When the ledger had which tip.
     pub tips: Vec<(u64, Height)>,
+    /// When the ledger's market was set to which rate. It is needed only for sponsors that go on without the log.
+    pub markets: Vec<(u64, federation::FeeRate)>,
     /// How high the ledger had been by the time that blocks were settled.
     pub sightings: Vec<Sighting>,
     /// Signers' answers, where a build that traces nonces has told of them.

@@ -1,6 +1,6 @@
 //! Sponsors get the signatures that they need, and pay no more than they may.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use bitcoin::{Amount, ScriptBuf, Txid};
 use federation::{Event, FeeRate, PlanNumber, Planned};
@@ -23,10 +23,11 @@ pub(super) fn check(history: &History, ledger: &Ledger) -> Vec<String> {
 fn children(history: &History, ledger: &Ledger) -> Vec<String> {
     let is_sponsor = |user: &str| user.strip_prefix('p').is_some_and(|number| number.parse::<u16>().is_ok());
     let sent = history.submissions.iter().filter(|it| is_sponsor(&it.user));
-    let sent: HashSet<Txid> = sent.map(|it| it.transaction.compute_txid()).collect();
+    // Each with the time at which it was first sent.
+    let sent: HashMap<Txid, u64> = sent.rev().map(|it| (it.transaction.compute_txid(), it.time_us)).collect();
     let highest: FeeRate = crate::check::highest_bid(history);
     let mut found = Vec::new();
-    for seen in ledger.transactions.iter().filter(|seen| sent.contains(&seen.txid)) {
+    for seen in ledger.transactions.iter().filter(|seen| sent.contains_key(&seen.txid)) {
         let hook = seen.inputs().find(|coin| ledger.output(coin).is_some_and(is_hook));
         let Some(parent) = hook.and_then(|hook| ledger.get(&hook.txid)) else { continue };
         let (txid, outputs) = (seen.txid, &seen.transaction().output);
@@ -38,8 +39,11 @@ fn children(history: &History, ledger: &Ledger) -> Vec<String> {
         }
         let kept: Amount = outputs.iter().map(|output| output.value).sum();
         let fee = spent.iter().map(|coin| coin.value).sum::<Amount>().checked_sub(kept).unwrap_or_default();
-        let cap = highest.of(parent.transaction().vsize() as u64 + EXTRA_VBYTES);
-        if fee > cap {
+        let vbytes = parent.transaction().vsize() as u64 + EXTRA_VBYTES;
+        let cap = highest.of(vbytes);
+        if fee > cap
+            && crate::check::bid_in_a_lag(history, sent[&txid]).is_none_or(|bid| fee > bid.of(vbytes))
+        {
             found.push(format!("the child {txid} pays {fee}, where a sponsor may pay {cap}"));
         }
     }

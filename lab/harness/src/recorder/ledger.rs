@@ -3,13 +3,13 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
-    time::Duration,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::Result;
 use bitcoin::{Block, Transaction, TxOut};
 use chain::Client;
-use federation::{Amount, Height, State};
+use federation::{Amount, FeeRate, Height, State};
 use futures::{StreamExt, TryStreamExt, stream};
 use ledger::sim::Sim;
 use tokio::sync::watch;
@@ -104,6 +104,15 @@ pub(super) async fn submissions(ledger: &Sim) -> Result<Vec<Submitted>> {
         if (least_offset..=most_offset).contains(&0) { 0 } else { least_offset.midpoint(most_offset) };
     all.iter_mut().for_each(|it| it.time_us = it.time_us.saturating_add_signed(offset));
     Ok(all)
+}
+
+/// The markets that the run has set.
+pub(super) fn markets(ledger: &Sim) -> Vec<(u64, FeeRate)> {
+    let exact = |(time, sat_per_vbyte): (SystemTime, f64)| {
+        let time_us = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        (time_us, FeeRate::per_kvb((sat_per_vbyte * 1_000.0).ceil() as u64))
+    };
+    ledger.markets().into_iter().map(exact).collect()
 }
 
 /// The best chain, up to `height` if it is that long.

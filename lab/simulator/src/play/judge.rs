@@ -283,6 +283,7 @@ impl World {
             submissions: self.chain.submissions.clone(),
             chain: (0..).map_while(|height| self.chain.block_at(Height(height)).cloned()).collect(),
             tips: self.findings.tips.clone(),
+            markets: Vec::new(),
             sightings: self.findings.sightings.clone(),
             nonce_uses: self.findings.nonce_uses.clone(),
             baits: Vec::new(),

@@ -27,6 +27,17 @@ impl Town {
         (town, [payout])
     }
 
+    /// Two empty blocks take the place of the last one, and the market rises.
+    fn replace_the_tip(&mut self, rate: u64) {
+        self.ledger.invalidate(self.ledger.chain().tip().hash());
+        self.market(rate);
+        for _ in 0..2 {
+            let empty = self.ledger.draft(self.now_us).seal(ledger::sim::nobody().script_pubkey());
+            self.ledger.apply(&ledger::model::Change::Extend(empty), self.now_us);
+        }
+        self.relay();
+    }
+
     /// Lets the mempool's transactions expire at the next block.
     fn pass_two_weeks(&mut self) {
         self.now_us += EXPIRY_BLOCKS * BLOCK_US;
@@ -176,4 +187,61 @@ fn random_histories_with_handovers_are_paid_again_after_the_deepest_rewind() {
         assert!(town.blocks_to_mine(&payouts, 40).is_some(), "seed {seed}");
         town.assert_all_is_paid_once();
     });
+}
+
+/// Bug 587.
+#[test]
+fn a_child_whose_coin_is_undone_is_replaced_by_one_with_a_confirmed_coin() {
+    let mut town = Town::new();
+    let payouts = town.overtaken(1, 20);
+    let top_up = town.pay(town.sponsors[0].funding(1_000_000, 1));
+    town.mine();
+    let (_, child, _) = town.step(0).children[0];
+    assert_eq!(town.ledger.mempool().get(child).unwrap().tx.input[1].previous_output.txid, top_up.txid);
+
+    town.replace_the_tip(40);
+    assert!(town.waits(top_up.txid) && town.waits(child));
+    assert_eq!(town.step(0).unhelped, []);
+    assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+}
+
+/// Bug 588.
+#[test]
+fn a_coin_from_a_payout_or_its_child_is_split_only_once_that_has_settled() {
+    for is_change in [false, true] {
+        let mut town = Town::unsponsored(params());
+        town.sponsors.push(sponsor_model::Modelled::new("p1", 1));
+        let payouts = if is_change {
+            let payouts = town.overtaken(1, 10);
+            town.pay(town.sponsors[0].funding(BTC, 1));
+            town.mine();
+            payouts
+        } else {
+            vec![town.withdraw_to(town.sponsors[0].script().clone(), BTC / 2).unwrap()]
+        };
+        town.relay();
+        assert_eq!(town.blocks_to_mine(&payouts, 1), Some(1));
+        while !town.flights().is_empty() {
+            town.step(0);
+            let coin = town.sponsors[0].wallet().coins().next().unwrap();
+            assert_eq!(town.ledger.mempool().spender(coin.outpoint), None, "{is_change}");
+            town.mine();
+        }
+        assert!(town.step(0).upkeep.is_some());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the split pins it")]
+fn known_bug_588_a_split_for_stuck_payouts_does_not_pin_the_one_that_has_funded_it() {
+    let mut town = Town::unsponsored(params());
+    town.sponsors.push(sponsor_model::Modelled::new("p1", 1));
+    town.overtaken(60, 20);
+    let funding = [town.withdraw_to(town.sponsors[0].script().clone(), BTC / 2).unwrap()];
+    town.relay();
+    town.mine();
+    assert!(town.step(0).upkeep.is_some());
+    town.replace_the_tip(30);
+    town.pay(town.sponsors[0].funding(BTC, 100));
+    assert!(town.blocks_to_mine(&funding, 12).is_some(), "the split pins it");
 }

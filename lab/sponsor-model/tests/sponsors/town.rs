@@ -112,9 +112,13 @@ impl Town {
 
     /// The same, if the request is accepted at once.
     pub fn try_to_withdraw(&mut self, satoshis: u64) -> Option<Planned> {
+        self.withdraw_to(self.stranger.script().clone(), satoshis)
+    }
+
+    /// The same, to anyone.
+    pub fn withdraw_to(&mut self, script: ScriptBuf, satoshis: u64) -> Option<Planned> {
         self.relay();
         self.world.wait(1_250);
-        let script = self.stranger.script().clone();
         let max_fee = Some(self.world.state.quote(sats(satoshis), &script).max_fee);
         let request = Request { script, max_fee, ..self.world.request(satoshis) };
         let answer = self.world.ask(&request);

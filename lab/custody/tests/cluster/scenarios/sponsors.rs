@@ -106,6 +106,25 @@ async fn a_sponsor_that_is_killed_and_then_wiped_in_a_rise_loses_nothing_and_rep
     scenario.finish_with_all_paid().await
 }
 
+/// Bug 492.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sponsor_raises_a_payout_while_the_log_stands_still() -> Result<()> {
+    let scenario = Scenario::start(&Options::quick()).await?;
+    let (payout, txid) = scenario.overtake(30.0).await?;
+    scenario.await_child(txid, 30).await?;
+    scenario.kill(&["b3", "b4"]).await?;
+    scenario.await_gauge("p1", "sponsor_ready", |ready| ready < 1.0).await?;
+    scenario.ledger().fee_market(80.0, 1.0).await?;
+    scenario.ledger().mine(1).await?;
+    scenario.await_child(txid, 80).await?;
+
+    scenario.devnet.start("b3").await?;
+    scenario.devnet.start("b4").await?;
+    scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
+    scenario.follow(&payout, Settled).await?;
+    scenario.finish_with_all_paid().await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn two_sponsors_put_back_what_full_mempools_drop_and_one_carries_on_alone() -> Result<()> {
     let scenario = Scenario::start(&Options { sponsors: 2, ..Options::quick() }).await?;
@@ -172,6 +191,9 @@ async fn a_drained_sponsor_raises_its_alarms_and_one_coin_from_anyone_puts_it_ba
     let refusal = run(&mut scenario.devnet.custody(&drain), 1).stderr;
     assert!(String::from_utf8_lossy(&refusal).contains("stop it first"));
     scenario.devnet.kill("p1").await?;
+    let to_itself = [&drain[..5], &[scenario.devnet.manifest().sponsors[0].as_str()]].concat();
+    let refusal = run(&mut scenario.devnet.custody(&to_itself), 1).stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("the sponsor's own address"));
     let drained = json(&mut scenario.devnet.custody(&drain))["items"][0]["amount"].as_u64().unwrap();
     assert!(drained > 100 * Amount::ONE_BTC.to_sat() - 20_000);
     scenario.mine(1).await?;

@@ -1,0 +1,15 @@
+# 492. Sponsors idled while the log stood still
+
+**Status:** fixed.
+
+**Found** by an outside tester (W5). Two replicas stopped and fees rose. A broadcast payout was unmined after 24 blocks.
+
+**Cause.** A sponsor acted only when caught up, and took both the rate and the stuck list from the log.
+
+**Fix.** `Sponsor::step_alone` raises the last state's payouts by the sponsor's own node. See [entry 107](../107-sponsors-that-go-on.md).
+
+**Test.** `a_sponsor_raises_a_payout_while_the_log_stands_still`.
+
+**Checkers.** The caps in `lab/outside/promises/sponsors.py` and `lab/harness/src/hostile/sponsors.rs` went by the log's bids alone. Each now also allows the bid for the highest market that the run had set, but only if fewer than t members had reported the ledger's tip when the child was first sent. Two forged histories in `lab/custody/tests/cluster/checker.rs` show that the second still objects if the log keeps up, or the fee exceeds that bid.
+
+**Cost.** In an outage, one node's estimate sets the bid.
