@@ -7,7 +7,6 @@
 | Ids | What happens |
 |---|---|
 | W3 | A payout stays unmined. The alarm now says that no sponsor can help. |
-| W13 | Requests are deferred long after a spike in fees. |
 | W2 | A handover stops. |
 
 **Cost.** Nothing yet.

@@ -234,10 +234,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 431 | [The example bridge paid an order that it had ended as failed](431-the-example-bridge-pays-a-failed-order.md) | fixed | Three syncs for each failed order. The sidechain must keep `failed/`. |
 | 432 | [The example bridge's books lacked opening balances, and newcomers' statements](432-the-example-bridges-books-differ.md) | fixed | A database of the earlier version reads its statements once more. |
 | 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | fixed | While disks are that slow, a faulty leader's turn takes as long, and it can stamp its block that far back. |
-| 434 | [A running node never looks in its archive again](434-a-running-reader-ignores-its-archive.md) | open | Nothing yet. |
-| 433 | [The log's timeouts go by counts of views, and not by how long those take](433-timeouts-go-by-counts.md) | open | Nothing yet. |
 | 434 | [A running node never looked in its archive again](434-a-running-reader-ignores-its-archive.md) | fixed | One thread for each reader. |
-| 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | open | Nothing yet. |
 | 435 | [When members' Bitcoin nodes split, every member counts as sound](435-split-bitcoin-nodes-name-nobody.md) | fixed | In an even split, the sound camp counts as unable too. |
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
 | 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
@@ -260,7 +257,6 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 495 | [A forbidden call was blamed on the password, and the guide listed too few](495-a-forbidden-call-blamed-the-password.md) | fixed | Nothing. |
 | 449 | [After `address_step` was raised, a payment within it went unseen](449-a-raised-step-was-not-watched.md) | fixed | None known. |
 | 510 | [A repeated command ignored a lower `--max-fee`](510-a-rerun-ignored-a-lower-bound.md) | fixed | None known. |
-| 511 | [Unconfirmed segments can be archived and pruned, and a restore can refuse the right cut](511-unconfirmed-segments-are-archived.md) | open | Nothing yet. |
 | 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | fixed | See 550. |
 | 450 | [Signers that were unsure stopped the log](450-unsure-signers-stopped-the-log.md) | fixed | A new state in polls. If t signers are unsure, it takes a waiver. |
 | 513 | [Signers gave back only two segments, and only while the log stood still](513-signers-gave-back-two-segments.md) | fixed | A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still. |
@@ -276,7 +272,6 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed, as far as blocks' timestamps are true | A block that is stamped ahead protects no payment to an unopened address. |
-| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
 | 516 | [A machine that had missed a cut and the upgrade exited at every start](516-a-missed-cut-and-upgrade.md) | fixed | Nothing. |
 | 517 | [A signer that missed the upgrade's block cannot take a later cut](517-a-cut-beyond-a-missed-upgrade.md) | open | Nothing yet. |
 | 535 | [A damaged or hanging archive stopped nodes that did not need it](535-a-bad-archive-stopped-nodes.md) | fixed | While storage hangs, each segment costs half a second and a few idle threads. A replica finds its archive's files a second after its start. |
@@ -293,7 +288,6 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 570 | [A restarted gateway misread an outage](570-a-restarted-gateway-misread-an-outage.md) | fixed | The age runs from the last block that the log shows confirmed, so it can be too high by the time between two reports. |
 | 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
 | 511 | [Unconfirmed segments were archived and pruned, and a restore could refuse the right cut](511-unconfirmed-segments-are-archived.md) | fixed | `log archive` replays the log from the newest bookmark, and fails while too few signers run, although it saves what it can. |
-| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
 | 520 | [Damage in a cut's file, or in an archive beside it, was handled wrongly](520-damage-in-a-cuts-file.md) | fixed | A cut's steps read up to two more segments. |
 | 521 | [A name's second address was never tried if the first was silent](521-a-silent-address-hid-the-next.md) | fixed | A slow link may open a second connection, which is dropped. |
 | 522 | [The guide's change of passphrase locked the replica and the sponsor out](522-a-new-passphrase-locked-other-nodes-out.md) | fixed | Nothing. |

@@ -102,7 +102,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 20, 22, 82, 83, 174 | One lying or dead gateway leaves the client without a balance, progress or an address | Open ([20](20-follow-calls-a-paid-request-refused.md), [22](22-one-liar-beats-an-honest-gateway.md)). Quotes and deposits' fees are mended ([424](424-no-patience-for-a-restart.md), [479](479-a-dead-gateway-hides-a-refusal.md)) |
 | L3 | A payout in flight at the upgrade from rules 2 can never be raised | Open ([440](440-what-outside-testers-left-open.md)). It has no anchor output, and P1 forbids a replacement. That later payouts wait was refuted in two runs |
 | L5 | After a rotation in a fee spike, coins wait under the old key for a week | Fixed but for a hundredth of the vault ([448](448-the-vault-waits-for-cheap-fees.md)): `only_a_hundredth_of_the_vault_waits_for_cheap_fees` |
-| L6 | Sponsors idle while the log stands still | Open ([440](440-what-outside-testers-left-open.md)) |
+| L6 | Sponsors idle while the log stands still | Fixed ([492](492-sponsors-idled-in-an-outage.md)): `a_sponsor_raises_a_payout_while_the_log_stands_still` |
 | L12 | Liars' junk fills every disk, and no alarm names them | Open |
 | L13 † | A cut was never tried at size, nor a split through the commands | Open |
 | L15 † | A healthy old key pays nothing while the new committee is down, and each payout of a dead one needs a vote | The second is fixed ([551](551-a-payout-took-a-vanished-committees-coins.md)): `one_vote_passes_all_waiting_payouts_of_a_committee_that_has_vanished`. The first is open |
