@@ -8,6 +8,6 @@
 
 **Fix.** Step 5, "Lost disk" and the message of `cut install` name the folder. `cut stop --join` on a lost disk says to start the signer first. Carrying the snapshot in the file would change a released format.
 
-**Test.** None is new, since only words changed. `a_cut_can_be_made_when_the_start_of_the_log_is_nowhere_to_be_had` shows that the bookmark suffices.
+**Test.** None is new, since only words changed. `a_cut_can_be_made_when_the_start_of_the_log_is_nowhere_to_be_had` shows that the bookmark suffices. The tester's script still fails, since it copies only the file.
 
 **Cost.** Nothing.
