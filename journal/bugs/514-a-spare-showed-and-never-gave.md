@@ -6,9 +6,9 @@
 
 **Cause.** Starting replicas vote only beyond every certificate that they are shown. They read from no spare, and spares offered nothing.
 
-**Fix.** A spare offers its blocks whenever its log has stood still for two seconds. To ignore its certificate would bring bug 136 back.
+**Fix.** A spare offers its blocks whenever its log has stood still for two seconds. A replica takes them only once it votes, and so has all that the members hold. At first any replica did, and a tester (XL1) had a spare give emptied replicas a dead branch before the signers were back. To ignore its certificate would bring bug 136 back.
 
-**Test.** `a_spare_gives_back_the_blocks_that_it_alone_has`, which fails without the offers.
+**Tests.** `a_spare_gives_back_the_blocks_that_it_alone_has`, which fails without the offers, and `a_spare_gives_no_block_to_a_replica_that_has_yet_to_hear_the_members`.
 
 **Left.** If the one node that showed a certificate dies before it has handed the block over, the replicas wait for it, or for a cut.
 

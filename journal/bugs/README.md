@@ -261,7 +261,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 450 | [Signers that were unsure stopped the log](450-unsure-signers-stopped-the-log.md) | fixed | A new state in polls. If t signers are unsure, it takes a waiver. |
 | 513 | [Signers gave back only two segments, and only while the log stood still](513-signers-gave-back-two-segments.md) | fixed | A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still. |
 | 514 | [A spare showed a certificate whose block nobody gave](514-a-spare-showed-and-never-gave.md) | fixed | A spare asks the replicas for their heads four times a second while the log stands still or rests. |
-| 515 | [After an upgrade, emptied replicas ran the earlier release, and began a rival log](515-an-earlier-release-began-a-rival-log.md) | fixed | A replica that is started as rules 4 before the vote, while the log stands still, has no vote until it is started as `custody-rules-3`. |
+| 515 | [After an upgrade, emptied replicas ran the earlier release, and began a rival log](515-an-earlier-release-began-a-rival-log.md) | fixed | If all replicas are emptied after an upgrade, they need a trusted snapshot. |
 | 475 | [A restored gateway gives a part of the held deposits as the whole](475-a-part-of-the-held-list.md) | fixed, but for dust under a forfeited key | One more call. A deposit that is held between the two calls marks a whole list as incomplete. |
 | 476 | [A search denies a payment to the reserve](476-a-search-denies-a-payment.md) | fixed, but for events that rules 3 indexed | Two keys in the index for each payment. |
 | 477 | [Another federation's balance is shown despite `--genesis`](477-another-federations-balance.md) | fixed | One more call. With `--genesis`, a statement asks one gateway at a time. |
@@ -288,6 +288,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 570 | [A restarted gateway misread an outage](570-a-restarted-gateway-misread-an-outage.md) | fixed | The age runs from the last block that the log shows confirmed, so it can be too high by the time between two reports. |
 | 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
 | 511 | [Unconfirmed segments were archived and pruned, and a restore could refuse the right cut](511-unconfirmed-segments-are-archived.md) | fixed | `log archive` replays the log from the newest bookmark, and fails while too few signers run, although it saves what it can. |
+| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
+| 518 | [A replica that is left on a dead branch can stop the log at the next restart](518-a-replica-on-a-dead-branch.md) | open | Nothing yet. |
 | 520 | [Damage in a cut's file, or in an archive beside it, was handled wrongly](520-damage-in-a-cuts-file.md) | fixed | A cut's steps read up to two more segments. |
 | 521 | [A name's second address was never tried if the first was silent](521-a-silent-address-hid-the-next.md) | fixed | A slow link may open a second connection, which is dropped. |
 | 522 | [The guide's change of passphrase locked the replica and the sponsor out](522-a-new-passphrase-locked-other-nodes-out.md) | fixed | Nothing. |

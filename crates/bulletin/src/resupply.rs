@@ -45,6 +45,26 @@ impl Cluster {
         is_a_fork: impl Fn() -> bool,
         records: impl Fn(u64) -> mpsc::Receiver<Record>,
     ) -> Infallible {
+        self.keep_offering(newest, Request::Offer, is_a_fork, records).await
+    }
+
+    /// The same for a holder that cannot tell whether its branch is the members'. A replica takes its records only once it
+    /// votes, and so has all that the members hold.
+    pub(crate) async fn resupply_voters(
+        &self,
+        newest: &Certified,
+        records: impl Fn(u64) -> mpsc::Receiver<Record>,
+    ) -> Infallible {
+        self.keep_offering(newest, Request::OfferToVoter, || true, records).await
+    }
+
+    async fn keep_offering(
+        &self,
+        newest: &Certified,
+        request: fn(Bytes) -> Request,
+        is_a_fork: impl Fn() -> bool,
+        records: impl Fn(u64) -> mpsc::Receiver<Record>,
+    ) -> Infallible {
         let is_a_fork = &is_a_fork;
         let stuck = |address| async move {
             let (mut link, mut last) = (wire::connect(address, self.namespace).await?, (0, 0));
@@ -61,7 +81,9 @@ impl Cluster {
                 sleep(SHOW_EVERY).await;
             }
         };
-        let offer = async |address| hand_over(stuck(address).await?, newest, &records).await;
+        let offer = async |address| {
+            hand_over(stuck(address).await?, request(newest.certificate.clone()), &records).await
+        };
         let keep_offering = async |address| {
             loop {
                 if let Err(error) = offer(address).await {
@@ -81,7 +103,12 @@ impl Cluster {
         newest: &Certified,
         records: impl Fn(u64) -> mpsc::Receiver<Record>,
     ) -> io::Result<Offered> {
-        hand_over(wire::connect(address, self.namespace).await?, newest, records).await
+        hand_over(
+            wire::connect(address, self.namespace).await?,
+            Request::Offer(newest.certificate.clone()),
+            records,
+        )
+        .await
     }
 }
 
@@ -98,10 +125,10 @@ pub enum Offered {
 
 async fn hand_over(
     (mut frames, mut write): Connection,
-    newest: &Certified,
+    offer: Request,
     records: impl Fn(u64) -> mpsc::Receiver<Record>,
 ) -> io::Result<Offered> {
-    timeout(PATIENCE, write.write_all(&Request::Offer(newest.certificate.clone()).frame())).await??;
+    timeout(PATIENCE, write.write_all(&offer.frame())).await??;
     let mut records = match timeout(TURN_TIMEOUT, wire::receive(&mut frames)).await?? {
         Response::Lacks { from } => records(from),
         Response::Error(reason) if reason.contains(wire::OTHER_NAMESPACE) => return Ok(Offered::Unknown),

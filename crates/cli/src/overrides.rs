@@ -15,18 +15,12 @@ const OVERRIDDEN: &str = "OVERRIDDEN_FOR_A_REPLAY";
 pub(crate) type Overrides = BTreeMap<&'static str, String>;
 type Before = (u32, BTreeMap<String, Option<String>>);
 
-/// Gives the command these variables, and none that overrides a part of one.
+/// Gives the command these variables, and a note of what they were.
 pub(crate) fn apply(command: &mut Command, overrides: &Overrides) {
     if overrides.is_empty() {
         return;
     }
-    let mut before = BTreeMap::from_iter(overrides.keys().map(|name| (name.to_string(), None)));
-    for (name, value) in env::vars_os() {
-        if let Some(name) = name.to_str().filter(|name| overrides.keys().any(|it| name.starts_with(it))) {
-            before.insert(name.into(), value.into_string().ok());
-            command.env_remove(name);
-        }
-    }
+    let before = overrides.keys().map(|name| (name.to_string(), env::var(name).ok())).collect();
     let before: Before = (process::id(), before);
     command.envs(overrides).env(OVERRIDDEN, serde_json::json!(before).to_string());
 }

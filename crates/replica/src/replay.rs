@@ -1,21 +1,25 @@
 //! A replica that lacks the newest volumes has an earlier release replay the log for it. That one must not vote meanwhile.
 //!
 //! Up to rules 3, a starting replica takes silence for a no. If most disks are old or empty, it would go on from a volume
-//! that has long ended, and so begin a rival log. It is therefore started with no link to its peers, unless the log is
-//! seen to grow under its rules. It still copies blocks, takes those that signers give back, and hands over where they end.
+//! that has long ended, and so begin a rival log. It is therefore given a key that no volume lists, unless the log is
+//! seen to grow under its rules. As a spare it still copies and replays blocks, and hands over where its rules end.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::BTreeMap,
+    path::{Path, absolute},
+};
 
-use federation::Rules;
+use federation::{Digest, Rules};
 use futures::future::join_all;
-use service::config::resolve;
+use keys::{KeyFile, Passphrase, ReplicaKey, WorkFactor};
+use service::{config::resolve, disk};
 
 use crate::{Config, Error, volumes};
 
 /// The first rules whose replicas hear everyone before they vote from a disk that may be old.
 const FIRST_CAREFUL_RULES: Rules = Rules(4);
-/// Nobody can call this address, and nothing answers there.
-const NOWHERE: &str = "127.0.0.1:0";
+/// In the data folder. It holds a key of no worth, and its passphrase.
+const FOLDER: &str = "replay";
 
 /// The variables that keep the release of these `rules` from voting, by overriding its configuration. None if it may vote.
 /// A process that was `started` as such a release is not guarded: the operator has yet to leave that one, and a cut may return to it.
@@ -29,7 +33,8 @@ pub async fn without_a_vote(
         return Ok(BTreeMap::new());
     }
     let federation = config.federation(file)?;
-    volumes::recall(&federation, &resolve(file, &config.data_dir))?;
+    let data_dir = absolute(resolve(file, &config.data_dir))?;
+    volumes::recall(&federation, &data_dir)?;
     let (volume, cluster) = (federation.volume(), federation.cluster());
     let answers = join_all(cluster.replicas.iter().map(|replica| cluster.is_live(replica))).await;
     let live = answers.into_iter().filter(|it| *it == Some(true)).count();
@@ -37,11 +42,17 @@ pub async fn without_a_vote(
         return Ok(BTreeMap::new());
     }
     tracing::warn!(
-        "`{0}` replays the log for this replica, with no vote. If the federation is still on rules {rules}, start `{0}` itself",
+        "`{0}` replays the log for this replica, as a spare. If no replica has the log, put a trusted snapshot from after the \
+         upgrade into `bookmarks`, and start again. If the federation is still on rules {rules}, start `{0}` itself",
         rules.release()
     );
-    let cards =
-        volume.replicas.iter().flat_map(|it| [it.name.clone(), format!("{}@{}", it.name, volume.number)]);
-    let peers = toml::Value::from(BTreeMap::from_iter(cards.map(|card| (card, NOWHERE))));
-    Ok([("CUSTODY_PEER_LISTEN", NOWHERE.into()), ("CUSTODY_PEERS", peers.to_string())].into())
+    let folder = data_dir.join(FOLDER);
+    let (key_file, passphrase_file) = (folder.join("key"), folder.join("passphrase"));
+    disk::remove(&folder)?;
+    disk::create_folder(&folder)?;
+    let passphrase = Passphrase::new(Digest(*ReplicaKey::generate().0).to_string());
+    passphrase.save(&passphrase_file)?;
+    ReplicaKey::generate().create(&key_file, &passphrase, WorkFactor::DEVNET)?;
+    let files = [("CUSTODY_KEY_FILE", key_file), ("CUSTODY_PASSPHRASE_FILE", passphrase_file)];
+    Ok(files.map(|(variable, file)| (variable, file.display().to_string())).into())
 }

@@ -41,8 +41,7 @@ async fn offer_once_still(node: &Node) -> Infallible {
     };
     node.log.persist(newest.height).await;
     let cluster = node.volume.borrow().cluster.clone();
-    // A spare cannot tell whether there is a fork.
-    cluster.resupply(&newest, || true, |from| stream(Arc::clone(&node.log), from, newest.height)).await
+    cluster.resupply_voters(&newest, |from| stream(Arc::clone(&node.log), from, newest.height)).await
 }
 
 fn stream(log: Arc<Log>, from: u64, last: u64) -> mpsc::Receiver<Record> {

@@ -104,9 +104,8 @@ async fn replicas_that_have_all_lost_their_disks_wait_though_no_other_node_runs(
     assert_goes_on_from(&log, &net.cluster, &members).await;
 }
 
-/// The replicas vote only beyond the certificate that the spare shows them.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_spare_gives_back_the_blocks_that_it_alone_has() {
+/// The members are down, and the replicas have lost their disks. Only a spare has the last of these blocks.
+async fn beside_a_spare() -> (Testnet, Members, Vec<Block>) {
     let mut net = Testnet::new(4);
     net.add_process([9; 32]);
     let mut members = Members::of(&mut net);
@@ -123,7 +122,30 @@ async fn a_spare_gives_back_the_blocks_that_it_alone_has() {
         net.kill(index);
         wipe(&net, index);
     }
-    members.start_all(&net.cluster).await;
     (0..4).for_each(|index| net.start(index));
+    (net, members, log)
+}
+
+/// The replicas vote only beyond the certificate that the spare shows them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spare_gives_back_the_blocks_that_it_alone_has() {
+    let (net, mut members, log) = beside_a_spare().await;
+    members.start_all(&net.cluster).await;
     assert_goes_on_from(&log, &net.cluster, &members).await;
+}
+
+/// Its branch may be a dead one.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spare_gives_no_block_to_a_replica_that_has_yet_to_hear_the_members() {
+    let (net, ..) = beside_a_spare().await;
+    until_it_awaits(&net, 0, EVERYONE).await;
+    sleep(2 * LONG).await;
+    let height = async {
+        loop {
+            if let Some(height) = net.cluster.height_of(&net.cluster.replicas[0]).await {
+                break height;
+            }
+        }
+    };
+    assert_eq!(eventually("a replica's head", height).await, 0);
 }

@@ -127,10 +127,10 @@ async fn replicas_that_are_emptied_after_an_upgrade_begin_no_rival_log() {
         assert!(!founders.operators[0].replica_is_ready().await, "the replicas have begun a rival log");
     }
     founders.operators[0].hot.start("gateway");
-    for operator in &mut founders.operators {
+    for (index, operator) in founders.operators.iter_mut().enumerate() {
         operator.hot.start("signer");
-        // Signers of rules 2 kept no records, so nobody can give the first volume back.
-        if releases[0].rules == Rules(2) {
+        // Dave's replica replays what the signers give the others. Those of rules 2 kept no records.
+        if index != DAVE || releases[0].rules == Rules(2) {
             operator.hot.kill("bulletin").await;
             operator.hot.run("rm -rf bookmarks; mv lost bookmarks").await;
             operator.hot.start("bulletin");
