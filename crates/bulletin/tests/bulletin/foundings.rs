@@ -149,3 +149,15 @@ async fn a_spare_gives_no_block_to_a_replica_that_has_yet_to_hear_the_members() 
     };
     assert_eq!(eventually("a replica's head", height).await, 0);
 }
+
+/// If they denied every block, as they once did, the replicas would vote.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_quorum_that_has_stopped_for_a_cut_lets_no_emptied_replica_vote() {
+    let (mut net, mut members, _) = after_the_loss().await;
+    (0..3).for_each(|run| members.freeze(run, &net.cluster));
+    members.start_all(&net.cluster).await;
+    net.start_all();
+    until_it_awaits(&net, 0, "signer s0 (unsure), signer s1 (unsure), signer s2 (unsure)").await;
+    sleep(2 * LONG).await;
+    assert!((0..4).all(|index| votes_cast(&net, index) == 1), "a replica did not wait");
+}
