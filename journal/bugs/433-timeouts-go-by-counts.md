@@ -12,7 +12,7 @@
 
 We first meant to take the least of several views, as `Pulse` does. But an engine on a slow disk sees certificates in bursts, so some views seem to take no time.
 
-With the tester's script, on a very busy host, syncs of 1.5 s stopped the log for 59 s, where 174 s before. With 3 s it went on after 145 s, which is still over the script's two minutes. Each is one run.
+With the tester's script, on a very busy host, syncs of 1.5 s stopped the log for 59 s, where 174 s before. With 3 s it went on after 145 s, which is still over the script's two minutes. Each is one run. Its tester then healed such disks and killed a replica, which cost two stalls of 20 s before the timeouts shrank.
 
 **Tests.** `timeouts_grow_until_very_slow_disks_can_meet_them` and `timeouts_shrink_once_views_are_quick_again`, which were expected failures, and `views_that_fail_by_their_timeouts_alone_…`.
 

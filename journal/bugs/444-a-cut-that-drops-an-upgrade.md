@@ -14,4 +14,6 @@
 
 **Left,** with no test. Such a gateway exits, and says to empty its folder: the release of rules 3 has indexed those blocks, and an index cannot go back. Also, after a cut to new replicas while the old ones still ran, `motion new` took 10 to 77 s on a busy host. The release does that too, and it has not been traced.
 
+If operators have adopted the new release and restarted their replicas before the cut, [the guard of bug 515](515-an-earlier-release-began-a-rival-log.md) leaves those without a vote, until they are started as the earlier release (a tester's XA3). The runbook says so, and `status` does not.
+
 **Cost.** A node exits if the earlier release is missing, or refuses the approved file.

@@ -12,4 +12,6 @@
 
 **Tests.** `members_whose_last_records_have_rotted_count_once_every_node_has_answered`, the two `a_member_that_has_stopped_for_a_cut_…`, and the two `unsure_members_…`.
 
+**Review.** A second reader found that the rewritten test of bug 325 could pass with that bug back, if the blocks arrived before the vote. `a_quorum_that_has_stopped_for_a_cut_lets_no_emptied_replica_vote` does not depend on that race.
+
 **Cost.** A new state in polls. If t signers are unsure, it takes a waiver.

@@ -10,6 +10,6 @@
 
 **Tests.** `a_signer_gives_an_emptied_replica_every_volume_from_the_first` and `a_signer_gives_finished_volumes_back_while_the_log_grows`. Both fail without the offers.
 
-**Left.** A signer offers nothing from its archive. An emptied replica needs those files, or a trusted snapshot.
+**Left.** A signer offers nothing from its archive. An emptied replica needs those files, or a trusted snapshot. So do emptied replicas of a federation that has [upgraded](515-an-earlier-release-began-a-rival-log.md) (a tester's XL2).
 
 **Cost.** A signer that holds a finished segment asks each replica every 15 s what it has, and every second while the log stands still.

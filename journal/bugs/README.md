@@ -288,8 +288,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 570 | [A restarted gateway misread an outage](570-a-restarted-gateway-misread-an-outage.md) | fixed | The age runs from the last block that the log shows confirmed, so it can be too high by the time between two reports. |
 | 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
 | 511 | [Unconfirmed segments were archived and pruned, and a restore could refuse the right cut](511-unconfirmed-segments-are-archived.md) | fixed | `log archive` replays the log from the newest bookmark, and fails while too few signers run, although it saves what it can. |
-| 512 | [The client and the example bridge can answer wrongly while a gateway is down](512-wrong-answers-of-the-client-and-the-bridge.md) | open | Nothing yet. |
 | 518 | [A replica that is left on a dead branch can stop the log at the next restart](518-a-replica-on-a-dead-branch.md) | open | Nothing yet. |
+| 519 | [`may-leave` can say yes too soon, and a damaged cut file is misjudged](519-what-the-tester-of-the-archive-found.md) | partly fixed | Nothing. |
 | 520 | [Damage in a cut's file, or in an archive beside it, was handled wrongly](520-damage-in-a-cuts-file.md) | fixed | A cut's steps read up to two more segments. |
 | 521 | [A name's second address was never tried if the first was silent](521-a-silent-address-hid-the-next.md) | fixed | A slow link may open a second connection, which is dropped. |
 | 522 | [The guide's change of passphrase locked the replica and the sponsor out](522-a-new-passphrase-locked-other-nodes-out.md) | fixed | Nothing. |

@@ -98,7 +98,7 @@ impl Book {
         for (member, line) in &self.members {
             let set = match line.claim {
                 _ if line.poll < oldest => &mut roll.silent,
-                Some(Claim { state: MemberState::Starting, .. }) => &mut roll.starting,
+                Some(Claim { state: MemberState::Starting | MemberState::Unsure, .. }) => &mut roll.starting,
                 Some(claim) if line.poll >= since && claim.position >= confirmed.0 => &mut roll.running,
                 _ => continue,
             };
@@ -206,6 +206,16 @@ mod tests {
         book.members.insert(MEMBER, Line { poll: SECOND, claim: Some(claim) });
         (0..=missed).for_each(|poll| book.count((1 + poll) * SECOND, Position(7), is_log_live));
         book
+    }
+
+    #[test]
+    fn a_member_that_is_unsure_does_not_run() {
+        let mut book = after(0, true);
+        book.members
+            .values_mut()
+            .flat_map(|line| &mut line.claim)
+            .for_each(|it| it.state = MemberState::Unsure);
+        assert!(book.roll(SECOND).running.is_empty());
     }
 
     #[test]
