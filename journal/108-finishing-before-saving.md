@@ -7,7 +7,7 @@
 | Compare hashes | Exact, but reports name no shallow block, and outside clients decode reports in proofs. It takes a new format. |
 | Hold only what had settled by the opening | It never holds a sound deposit, but gives a mined payment to whoever opens the number in the next hour, which was bug 388. |
 | Members report a lower tip after a reorganisation | Grace windows and alarms read the tip too, and a restart forgets the fork. |
-| Height and timestamp | Chosen. A miner can steer it, but only to an outcome that was possible before. |
+| Height and timestamp | Chosen. We thought that a miner could steer it only to an outcome that was possible before. That was wrong, so the stamp now counts only at the tip's height ([620](bugs/620-a-stamp-gave-a-stranger-a-payment.md)). |
 
 Only the last was built.
 

@@ -8,7 +8,7 @@
 
 **Cause.** No address was watched before the first opening, and the owner was looked up at settlement.
 
-**Fix.** Members watch at least `address_step` numbers ahead. A payment is held if its block is no higher than the members' tip at the opening, and is [stamped no later](550-a-replaced-block-held-a-deposit.md).
+**Fix.** Members watch at least `address_step` numbers ahead. A payment is held if its block is below the members' tip at the opening, or is at that height and [stamped no later](550-a-replaced-block-held-a-deposit.md).
 
 **Left.** A stranger who opens the number before most members have reported the block still gets the money. While the payment is in the mempool, the log and the chain show exactly what they would for an owner who opens and then pays, so no rule can help. After an outage of the log, that can be a payment with many confirmations, since the opening may come before the first new reports (a tester's TG24). A payment far ahead is never seen. The stranger also gets a payment that a reorganisation mines again after the opening (a tester's XM2).
 

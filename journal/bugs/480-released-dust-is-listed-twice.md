@@ -10,6 +10,6 @@
 
 **Fix.** Such dust gets an old place after the snapshot's deposits, and a new one in `status=credited`. Whether it joins the end of an account's list depends on its memo, which that gateway never saw. So a cursor that would cross it there gets `archived`. The command says that the gateway lacks the past. The event of such a release still has the address number 0.
 
-**Test.** `a_restored_gateway_repeats_no_dust_that_is_released`.
+**Test.** `a_restored_gateway_repeats_and_skips_no_dust_that_is_released`. This fix caused [621](621-a-cursor-skipped-released-dust.md).
 
 **Cost.** A reader of that account's deposits must go on at another gateway, or follow `status=credited`.

@@ -271,7 +271,13 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
-| 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed, as far as blocks' timestamps are true | A block that is stamped ahead protects no payment to an unopened address. |
+| 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block | See 620. |
+| 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
+| 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | partly fixed | After such a release, readers without a `status` must start again at that gateway. |
+| 622 | [`account deposit --genesis --amount` showed another federation's fee](622-another-federations-deposit-fee.md) | fixed | One more call. |
+| 623 | [The example bridge kept a payable order waiting](623-the-bridge-kept-a-payable-order-waiting.md) | fixed | Two calls at each step for a waiting order. |
+| 624 | [A hanging archive that was put right was never read again](624-a-hung-archive-was-never-read-again.md) | fixed for a file that hangs | One more thread while a file is read, and one for each file that hangs. |
+| 625 | [A missing cut's file is blamed on the replicas, or on pruning](625-a-missing-cut-is-not-named.md) | open | The reader stops, and gives the wrong reason. |
 | 516 | [A machine that had missed a cut and the upgrade exited at every start](516-a-missed-cut-and-upgrade.md) | fixed | Nothing. |
 | 517 | [A signer that missed the upgrade's block cannot take a later cut](517-a-cut-beyond-a-missed-upgrade.md) | open | Nothing yet. |
 | 535 | [A damaged or hanging archive stopped nodes that did not need it](535-a-bad-archive-stopped-nodes.md) | fixed | While storage hangs, each segment costs half a second and a few idle threads. A replica finds its archive's files a second after its start. |

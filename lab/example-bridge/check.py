@@ -262,6 +262,7 @@ class Story:
         self.await_orders()
         self.deposit_without_memos(new)
         self.order_too_early()
+        self.deposit_for_a_waiting_order(new)
         self.start_without_the_past()
         self.halt()
         self.order("alice", 0, ends="failed")
@@ -313,6 +314,18 @@ class Story:
             eventually(refusal, lambda: self.bridge.seen[refusal] > before)  # noqa: B023
             self.bridge.held_up.clear()
             self.await_orders()
+
+    def deposit_for_a_waiting_order(self, address):
+        """An order that a deposit has made payable waits no longer for an earlier one."""
+        self.bridge.held_up.add(123_457)
+        self.order("founder", 123_457, self.accounts["erin"])
+        self.order("erin", 2_000_000)
+        its_row = f"SELECT 1 FROM orders WHERE number = {len(self.orders) - 1} AND "
+        eventually("its refusal", lambda: self.bridge.rows(its_row + "result = 'insufficient_balance'"))
+        self.deposit("erin", 3_000_000, address)
+        eventually("the payable order", lambda: self.bridge.rows(its_row + "state IN ('accepted', 'paid')"))
+        self.bridge.held_up.clear()
+        self.await_orders()
 
     def start_without_the_past(self):
         """At first no gateway has the lines for the addresses that the bridge has paid for. Only its statement shows them."""

@@ -36,6 +36,6 @@ def owners(scripts: Sequence[bytes], ours: Container[bytes]) -> dict[int, tuple[
 
 
 def follows_opening(tips: Sequence[dict], number: int, height: int, stamp: int) -> bool:
-    """Whether a block is higher or later than an address's opening, by the `opening_tip` events. Only then does the owner get its payments."""
+    """Whether a block is higher than an address's `opening_tip`, or as high and later. Only then does the owner get its payments."""
     event = next((event for event in reversed(tips) if event["number"] <= number), None)
-    return event is None or height > event["tip"] or stamp > event["time_s"]
+    return event is None or (height, stamp) > (event["tip"], event["time_s"])

@@ -221,9 +221,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                     Instructions::fetch(&gateway, memo).await?
                 };
                 if let Some(amount) = amount {
-                    common = common
-                        .for_amount(&gateway, Amount::from_sat(amount), trust.is_some(), patience)
-                        .await?;
+                    common = common.for_amount(&gateway, Amount::from_sat(amount), ours, patience).await?;
                 }
                 format.print(&if let Some(number) = number { common.at(number)? } else { common })
             }

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use anyhow::{Context, Result, ensure};
 use bitcoin::{Address, ScriptBuf, address::NetworkUnchecked, bech32::segwit};
 use federation::settlement::Memo;
-use federation::{AddressNumber, Amount, Epoch, Genesis, Key, Params, Position};
+use federation::{AddressNumber, Amount, Digest, Epoch, Genesis, Key, Params, Position};
 use qrcode::{QrCode, render::unicode::Dense1x2};
 use serde::Serialize;
 
@@ -99,18 +99,27 @@ impl Instructions {
     }
 
     /// The same with the fee for this amount: the highest that a gateway names. Like the other terms, it needs every
-    /// gateway's word unless the address `is_proven`.
+    /// gateway's word, unless the address is proven for the federation `ours`. Then only its gateways count.
     pub async fn for_amount(
         self,
         gateways: &Client,
         amount: Amount,
-        is_proven: bool,
+        ours: Option<Digest>,
         patience: Duration,
     ) -> Result<Self> {
         let least = sat(self.min_deposit.to_sat());
         ensure!(amount >= self.min_deposit, "a deposit of less than {least} is held, and not credited");
-        let ask = async |gateway: &Client| Ok(gateway.deposit_quote(amount).await?.fee);
-        let fees = if is_proven {
+        let ask = async |gateway: &Client| {
+            if let Some(ours) = ours {
+                ensure!(
+                    gateway.status().await?.federation_id == ours,
+                    "{} serves another federation",
+                    gateway.url(0)
+                );
+            }
+            Ok(gateway.deposit_quote(amount).await?.fee)
+        };
+        let fees = if ours.is_some() {
             unopposed(gateways, patience, ask, |_| (), |_| true).await?
         } else {
             until_unanimous(gateways, patience, ask, |_| ()).await?

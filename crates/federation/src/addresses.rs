@@ -68,7 +68,7 @@ pub(crate) fn owner_in(script: &Script) -> Option<Key> {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct OpeningTip {
     tip: Height,
-    /// A block with a later stamp was made after the opening, and has replaced the one that members had seen.
+    /// A block at that very height with a later stamp is taken to have replaced the one that members had seen.
     time_s: u64,
 }
 
@@ -100,10 +100,11 @@ impl State {
     }
 
     /// Whom a payment to this address in this block is for. Anyone who sees a paid address could open it, so an opening
-    /// claims nothing that was mined before it. Reports name no shallow block by its hash, so height and stamp must both say so.
+    /// claims nothing that was mined before it. Reports name no shallow block by its hash, and a miner chooses the stamp. So
+    /// that counts only at the height of the opening's tip.
     pub(crate) fn owner_in_block(&self, number: AddressNumber, block: &Summary) -> Option<Key> {
         let is_later =
-            |opened: OpeningTip| block.height > opened.tip || u64::from(block.time_s) > opened.time_s;
+            |opened: OpeningTip| (block.height, u64::from(block.time_s)) > (opened.tip, opened.time_s);
         self.owner_of(number).filter(|_| self.opening_tips.of(number).is_none_or(is_later))
     }
 

@@ -181,7 +181,7 @@ pub enum Event {
         fee: Amount,
     },
     /// Addresses from this `number` on are opened at this `tip`. A payment to one of them is held unless its block is higher,
-    /// or is stamped after `time_s`.
+    /// or is at that very height and stamped after `time_s`.
     OpeningTip { number: crate::AddressNumber, tip: Height, time_s: u64 },
 
     /// The members of epoch `holders` are to reshare a retired epoch's key to those of epoch `heirs`.

@@ -1,10 +1,13 @@
 //! A volume's file as one source of its blocks. The file may be missing, bad or on storage that hangs, and may be put right at any
-//! time. So only a thread of its own touches it, and that thread keeps looking for as long as the volume is read.
+//! time. So only threads of its own touch it, and they keep looking for as long as the volume is read.
 
 use std::{
     future::pending,
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc, Weak,
+        mpsc::{RecvTimeoutError, channel},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -166,42 +169,56 @@ impl Filed {
     }
 }
 
-/// Sends the blocks after `wanted`, whenever there is a file to try, until nobody listens.
+/// Has the blocks after `wanted` sent, whenever there is a file to try, until nobody listens. A try that hangs is given up
+/// once the file is another, so each file keeps at most one thread.
 fn look(
     federation: &Federation,
-    volume: &Volume,
+    volume: &Arc<Volume>,
     wanted: &watch::Receiver<Position>,
     found: &mpsc::Sender<Found>,
-) -> Option<()> {
-    loop {
+) {
+    while !found.is_closed() {
         let (path, after) = (federation.archive_path(volume), *wanted.borrow());
         let is_a_cut = federation.in_a_cut(volume, after.since(volume.base).saturating_add(1)).is_some();
-        let (tried, mut end) = (if is_a_cut { None } else { stamp(&path) }, Found::NoFile);
-        if let Some((path, blocks)) = federation.read_stored(volume, after, None) {
-            let mut why = "it ends before its volume does".to_owned();
-            for block in blocks {
-                why = match block {
-                    Ok(block) => {
-                        found.blocking_send(Found::Block(block)).ok()?;
-                        continue;
-                    }
-                    Err(Error::File { problem, .. }) => problem,
-                    Err(other) => other.to_string(),
-                };
-                break;
+        let tried = if is_a_cut { None } else { stamp(&path) };
+        let (lease, (ending, end)) = (Arc::new(()), channel());
+        let own = (federation.clone(), Arc::clone(volume), found.clone(), Arc::downgrade(&lease));
+        thread::spawn(move || ending.send(send_blocks(&own.0, &own.1, after, &own.2, &own.3)));
+        let mut ended: Option<Instant> = None;
+        while !found.is_closed() {
+            if ended.is_none() && end.recv_timeout(LOOK_EVERY) != Err(RecvTimeoutError::Timeout) {
+                ended = Some(Instant::now());
             }
-            end = Found::Fault(path, why);
-        }
-        found.blocking_send(end).ok()?;
-        let since = Instant::now();
-        loop {
-            thread::sleep(LOOK_EVERY);
-            if found.is_closed() {
-                return None;
+            if ended.is_some() {
+                thread::sleep(LOOK_EVERY);
+            } else if is_a_cut {
+                continue;
             }
-            if stamp(&path) != tried || since.elapsed() > RETRY_AFTER {
+            if stamp(&path) != tried || ended.is_some_and(|at| at.elapsed() > RETRY_AFTER) {
                 break;
             }
         }
     }
+}
+
+/// Sends the blocks after this position, and then why there are no more, for as long as its `lease` lasts.
+fn send_blocks(
+    federation: &Federation,
+    volume: &Volume,
+    after: Position,
+    found: &mpsc::Sender<Found>,
+    lease: &Weak<()>,
+) -> Option<()> {
+    let send = |it| (lease.strong_count() > 0).then(|| found.blocking_send(it).ok())?;
+    let Some((path, blocks)) = federation.read_stored(volume, after, None) else {
+        return send(Found::NoFile);
+    };
+    for block in blocks {
+        match block {
+            Ok(block) => send(Found::Block(block))?,
+            Err(Error::File { problem, .. }) => return send(Found::Fault(path, problem)),
+            Err(other) => return send(Found::Fault(path, other.to_string())),
+        }
+    }
+    send(Found::Fault(path, "it ends before its volume does".into()))
 }

@@ -109,6 +109,22 @@ async fn a_reader_names_a_damaged_last_copy_and_goes_on_once_that_is_replaced() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_reader_goes_on_once_a_hanging_last_copy_is_replaced() {
+    let site = stopped_after_a_volume().await;
+    let name = "volume-00000.log";
+    fs::create_dir_all(site.path("archive")).unwrap();
+    assert!(
+        std::process::Command::new("mkfifo").arg(site.path("archive").join(name)).status().unwrap().success()
+    );
+    let mut reader = follower::Reader::new(&site.afresh());
+    assert!(timeout(Duration::from_secs(2), reader.next()).await.is_err());
+    fs::rename(site.path("archive"), site.path("hung")).unwrap();
+    fs::rename(site.path("elsewhere"), site.path("archive")).unwrap();
+    assert_eq!(patiently(reader.next()).await.unwrap().height, 1);
+    fs::File::options().read(true).write(true).open(site.path("hung").join(name)).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_replicas_serve_what_a_damaged_or_hanging_archive_does_not() {
     let site = Site::new();
     site.start_replica();

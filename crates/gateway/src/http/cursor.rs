@@ -22,6 +22,8 @@ pub(super) struct Cursor {
     /// The key that the reader has passed last.
     pub after: Option<u64>,
     backwards: bool,
+    /// The key of the last release of dust that the index never saw. This reader has met that dust, or will.
+    unseen_dust: Option<u64>,
 }
 
 impl Cursor {
@@ -69,28 +71,33 @@ impl Cursor {
         } else {
             // A pruned index has some older items, with gaps between them.
             let after = after.or(known.start.checked_sub(1).filter(|_| lacks_older && !backwards));
-            Ok(Self { known, lacks_older, after, backwards })
+            Ok(Self { known, lacks_older, after, backwards, unseen_dust: None })
         }
     }
 
     /// In a list of deposits. Those that were held where the index begins come first. Their keys mean something only with
     /// that beginning, so a cursor among them is `BEGINNING.KEY`.
-    pub fn of_deposits(view: &View, after: Option<&str>) -> Result<Self, Problem> {
-        let after = match after.map(|text| text.split_once('.')) {
-            None => None,
-            Some(None) => return Self::by_event(view, after, false),
-            Some(Some((theirs, key))) => {
+    ///
+    /// Dust that the index never saw joins those when it is released, which it last was at the key `unseen_dust`. A reader
+    /// that was beyond them by then may have met it at another gateway, or not at all. So only one that has passed them
+    /// since can cross that key, and its cursor says so: `UNSEEN_DUST-0.KEY`.
+    pub fn of_deposits(view: &View, after: Option<&str>, unseen_dust: Option<u64>) -> Result<Self, Problem> {
+        let cursor = match after.and_then(|text| text.split_once('.')) {
+            None => Self::by_event(view, after, false)?,
+            Some((theirs, key)) if unseen_dust.is_some_and(|it| theirs == having_met(it)) => {
+                Self::by_event(view, Some(key), false)?
+            }
+            Some((theirs, key)) => {
                 theirs.splitn(2, '-').try_for_each(|position| number(view, position).map(drop))?;
                 let key = number(view, key)?;
-                Some((theirs == beginning(view)).then_some(key).ok_or_else(|| view.archived())?)
+                let after = Some((theirs == beginning(view)).then_some(key).ok_or_else(|| view.archived())?);
+                Self { after, ..Self::by_event(view, None, false)? }
             }
         };
-        Ok(Self { after, ..Self::by_event(view, None, false)? })
-    }
-
-    /// The key that the reader has passed last, if it has passed all that came before the index.
-    pub fn beyond_the_start(&self) -> Option<u64> {
-        self.after.filter(|after| after.saturating_add(1) >= self.known.start)
+        if after.is_some_and(|text| !text.contains('.')) && cursor.after < unseen_dust {
+            return Err(view.archived());
+        }
+        Ok(Self { after: after.and(cursor.after), unseen_dust, ..cursor })
     }
 
     /// The page with the first `size` of these items, each of which comes with its key.
@@ -108,7 +115,10 @@ impl Cursor {
         }
         let next = match keys.get(size - 1) {
             Some(key) if *key < self.known.start => format!("{}.{key}", beginning(view)),
-            Some(key) => key.to_string(),
+            Some(key) => match self.unseen_dust.filter(|release| key < release) {
+                Some(release) => format!("{}.{key}", having_met(release)),
+                None => key.to_string(),
+            },
             None if self.backwards => self.known.start.to_string(),
             None => {
                 self.known.end.checked_sub(1).max(self.after).map_or(BEFORE_ALL.into(), |key| key.to_string())
@@ -123,6 +133,11 @@ impl Cursor {
 fn beginning(view: &View) -> String {
     let (start, order) = (view.index.start().position, if view.index.began_by_age() { "0" } else { "" });
     view.index.origin().map_or(format!("{order}{start}"), |origin| format!("{order}{origin}-{start}"))
+}
+
+/// Other gateways, and earlier releases, take this for a beginning that is not theirs.
+fn having_met(release: u64) -> String {
+    format!("{release}-0")
 }
 
 fn number(view: &View, text: &str) -> Result<u64, Problem> {

@@ -126,10 +126,9 @@ impl Snapshot {
         })
     }
 
-    /// Whether an event beyond the number `after` has released dust to this account, whose memo the index never saw.
-    pub fn has_unseen_dust(&self, account: &Key, after: u64) -> bool {
-        let after = Table::UnseenDust.key(&[&account.0, &after.to_be_bytes()]);
-        self.scan(Table::UnseenDust.key(&[&account.0]), Some(after), false).next().is_some()
+    /// The number of the last event that has released dust which the index never saw, to this account or to any.
+    pub fn last_unseen_dust(&self, account: Option<Key>) -> Option<u64> {
+        self.scan(unseen_dust_of(account), None, true).next().map(|(key, _)| number_in(&key))
     }
 
     /// Whether it began with several deposits, and numbered them by age. Earlier releases went by their outpoints.

@@ -73,7 +73,7 @@ pub(super) enum Table {
     Openings,
     /// Its owner ‖ an address's number → the same
     AccountOpenings,
-    /// account ‖ the number of an event that released to it dust from before the index → nothing. The bare key has their count
+    /// 0, or 1 ‖ account ‖ the number of an event that released to anyone, or to it, dust from before the index → nothing. The bare key has their count
     UnseenDust,
 }
 
@@ -120,6 +120,10 @@ pub(super) fn transfer_key(account: Option<Key>, sequence: Option<Sequence>) -> 
     let list =
         account.map_or(Table::Transfers.key(&[]), |account| Table::AccountTransfers.key(&[&account.0]));
     list.into_iter().chain(sequence.into_iter().flat_map(|sequence| sequence.0.to_be_bytes())).collect()
+}
+
+pub(super) fn unseen_dust_of(account: Option<Key>) -> Vec<u8> {
+    account.map_or(Table::UnseenDust.key(&[&[0]]), |account| Table::UnseenDust.key(&[&[1], &account.0]))
 }
 
 /// The prefix of the list of all openings, or of one owner's.

@@ -193,7 +193,9 @@ impl<'a> Batch<'a> {
     fn place_unseen_dust(&mut self, release: u64, account: Key) -> Result<u64> {
         let earlier: u64 = self.get(&Table::UnseenDust.key(&[]))?.unwrap_or(0);
         self.put(Table::UnseenDust.key(&[]), &(earlier + 1));
-        self.put(Table::UnseenDust.key(&[&account.0, &release.to_be_bytes()]), &());
+        for list in [None, Some(account)] {
+            self.put([unseen_dust_of(list), release.to_be_bytes().into()].concat(), &());
+        }
         Ok(Place::end_of(Position(0)).number() / 2 + earlier)
     }
 

@@ -90,16 +90,26 @@ async fn the_genesis_file_keeps_another_federations_figures_out() -> Result<()> 
         assert!(ask(wrong).await.unwrap_err().to_string().contains("serves another federation"));
         eventually("our own figures", async || ask(right).await.ok()).await?;
     }
+    let line = format!("account deposit hex:{account} --amount 1000000 --gateway {right} --gateway {wrong}");
+    assert_eq!(custody(&ours, &line).await?["unanswered"], 1, "another federation's fee has counted");
     Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restored_gateway_repeats_no_dust_that_is_released() -> Result<()> {
+async fn a_restored_gateway_repeats_and_skips_no_dust_that_is_released() -> Result<()> {
     let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await?;
     let owner = AccountName(bank.devnet.depositors()?.account(1));
-    let (_, dust) = pay_counted_dust(&bank, owner).await?;
+    let (key, dust) = pay_counted_dust(&bank, owner).await?;
     restore_g2(&bank).await?;
+    // A page can end at this one, which lies between the snapshot and the release.
+    let later = TxOut { value: Amount::from_sat(330), script_pubkey: key.script() };
+    bank.devnet.ledger().pay(&[later], true).await?;
+    let is_listed =
+        async || bank.gateways[1].all_deposits(None).await.ok()?.pop().filter(|it| it.height > dust.height);
+    eventually("the later dust", is_listed).await?;
     let (whole, restored) = (bank.level(0).await?, &bank.gateways[1]);
+    let after = Some(restored.deposits_to_the_end(DepositQuery::default()).await?.next);
+    let begun_there = DepositQuery { after, ..Default::default() };
     let mut queries = [
         DepositQuery::default(),
         DepositQuery { txid: Some(dust.txid), ..Default::default() },
@@ -126,12 +136,14 @@ async fn a_restored_gateway_repeats_no_dust_that_is_released() -> Result<()> {
 
     let [all, by_txid, credited, by_account] = &queries;
     for (query, count) in [(all, 0), (by_txid, 0), (credited, 1)] {
-        for gateway in [whole, restored] {
-            assert_eq!(gateway.deposits(query).await?.items.len(), count, "{query:?}");
-        }
+        assert_eq!(whole.deposits(query).await?.items.len(), count, "{query:?}");
     }
-    assert!(restored.deposits(by_account).await.is_err_and(|error| error.is_archived()));
-    for query in first_pages {
+    assert_eq!(restored.deposits(credited).await?.items.len(), 1);
+    for query in [&begun_there, all, by_txid, by_account] {
+        assert!(restored.deposits(query).await.is_err_and(|error| error.is_archived()), "{query:?}");
+    }
+    let in_short_pages = DepositQuery { limit: Some(1), ..Default::default() };
+    for query in first_pages.into_iter().chain([in_short_pages]) {
         let items = restored.deposits_to_the_end(query.clone()).await?.items;
         let marks = items.iter().filter(|it| it.txid == dust.txid).map(|it| it.released);
         assert_eq!(Vec::from_iter(marks), [true], "{query:?}");
@@ -188,7 +200,7 @@ async fn a_proven_address_comes_with_its_fee_while_a_gateway_is_down() -> Result
     let (account, genesis) =
         (AccountName(bank.devnet.depositors()?.account(0)), bank.devnet.dir().join("genesis.toml"));
     let line = format!(
-        "account deposit {account} --amount 1000000 --genesis {} --gateway {}",
+        "account deposit hex:{account} --amount 1000000 --genesis {} --gateway {}",
         genesis.display(),
         dead().await
     );

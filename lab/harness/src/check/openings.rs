@@ -71,8 +71,9 @@ impl Openings {
     pub(super) fn owner(&self, number: u32, place: usize, height: Height) -> Option<Key> {
         let (opened, (tip, time_s), owner) = self.owners.get(number as usize - 1)?;
         let stamp = self.stamps.range((height, 0)..=(height, place)).next_back();
-        (*opened < place && (*tip < height || stamp.is_some_and(|(_, stamp)| stamp > time_s)))
-            .then_some(*owner)
+        (*opened < place
+            && (*tip < height || *tip == height && stamp.is_some_and(|(_, stamp)| stamp > time_s)))
+        .then_some(*owner)
     }
 
     /// Payments in this block must be found up to this number.
