@@ -19,26 +19,21 @@ A devnet keeps the 600 s that outside programs are told to expect.
 
 ## A handover while fees are high ([448](bugs/448-the-vault-waits-for-cheap-fees.md), [10](bugs/10-rises-in-fees-overdraw-the-reserve.md))
 
-`planner/finishing.rs` has three rules. None adds to the state.
+Three rules were built in `planner/finishing.rs`. None adds to the state. **Only the first is left,** and only for a reserve that can afford to finish at today's rate. The rest stalled handovers that used to end ([630](bugs/630-underpaid-sweeps-stalled-handovers.md)), and is kept as [a patch](bugs/10-underpaid-sweeps.patch).
 
 1. The largest coins go at today's rate while the old key holds over a hundredth of the vault.
 2. No sweep takes what would end the handover at the lowest rate.
 3. After the patience, the rest go at the rate that the reserve can pay, and sponsors raise them.
 
-**What failed.** A draft had only the first rule, and left the rest their cost at the usual rate. After a spike from 1 to 400 sat/vB that ended at 5, the reserve was spent and the handover stood. Haste now also leaves a tenth of today's rate, which is no more than each deposit has prepaid.
+**What failed.** A draft had only the first rule, and left the rest their cost at the usual rate. After a spike from 1 to 400 sat/vB that ended at 5, the reserve was spent and the handover stood. The next also left a tenth of today's rate, and failed alike when the spike ended at 80. No share is safe, since nobody knows where a spike ends.
 Raising every stuck sweep while the key held too much had sponsors pay for small change beside valuable coins, so those coins do not count there.
 
-**Costs.** With no sponsor, underpaid sweeps keep 55% of the vault borrowed until fees fall, the rest may lie under two keys, and a top-up does not raise them. That is why the third rule waits for the patience. A flood of small deposits before a rise now costs sponsors money, where it used to stall the handover. Coins that are worth less than their fee are never underpaid.
+**Costs of the undone rules.** With no sponsor, underpaid sweeps kept 55% of the vault borrowed until fees fell, and a top-up did not raise them. We wrongly took the patience to make that safe.
 
 **Tests that demanded the old behaviour.**
 
 | Test | Now |
 |---|---|
 | `reshaping.rs`: those on `calm_vault`, and `work_grows_less_choosy_…` | The same demands, of small coins that are under a hundredth of a larger vault. |
-| `requests_that_lack_coins_in_a_spike_…` | A handover must start at once, and end with no sponsor. |
-| `a_long_spike_does_not_spend_…`, `a_handover_without_cover_…` | The same demands with no sponsor, who would end the handover in the spike. |
-| `a_sweep_that_the_reserve_cannot_pay_for_…` | It waits for a sponsor, and not for a top-up. |
-| `small_coins_that_the_reserve_cannot_pay_for_…`, `a_flood_of_deposits_before_a_rise_…`, `a_handover_after_a_rise_…` | They demand the retirement with no top-up. |
-| `a_handover_that_was_voted_for_without_cover_…`, `known_bug_10_…` | The reserve is a fifth as large, and so is what it must move. The old case must end, in a test of its own. |
 | `an_old_committee_that_vanishes_whole_gets_no_payout_…` | The coins wait because the reserve is at its floor. |
 | `what_is_kept_for_payouts_is_not_left_…`, of the sponsor | The same bid and demands. The sweep waits because the estimates are above the bound. |

@@ -27,6 +27,7 @@ So may a child, after a rewind or a higher `max_fee_rate` that the reserve does 
 **Review.** Testers found six more holes, each now mended with a test: coins that piled up unmerged, a sweep for each deposit in the grace window, a child that took the open batch's fee, gifts and uninsured deposits that did not bring their share of a sweep, and a short reserve that was spent on lesser coins before the largest.
 The fix forced the easing of several tests. [The longer notes](notes.md#bug-10) have those, and each hole. Flat fees, which only regtest allows, can still overdraw the reserve.
 
-**A thin reserve now ends a handover.** One that cost more than the reserve held waited for a top-up, against B11, and often swept nothing meanwhile. The check of promises met that with a seventh of the recommended reserve and fees at 500 sat/vB (`market`, seed 276). Now the largest coins go first, and after the patience the rest go at the rate that the reserve can pay, for sponsors to raise ([entry 108](../108-finishing-before-saving.md)). The tests are in `exposure.rs`.
+**Given up.** A handover that costs more than the reserve holds waits for a top-up, against B11, since its fees could only come from depositors' money. The check of promises met that with a seventh of the recommended reserve and fees at 500 sat/vB (`market`, seed 276), before these mends and after them.
+`known_bug_10_a_handover_that_costs_more_than_the_reserve_holds_ends_unaided` shows it.
 
-**Given up.** Below `min_fee_rate` the fees could only come from depositors' money. `known_bug_10_a_handover_that_the_reserve_cannot_pay_at_the_lowest_rate_ends_unaided` shows it.
+**A fix that was undone.** [The patch](10-underpaid-sweeps.patch) has a thin reserve pay what rate it can after the patience, for sponsors to raise, and holds back what that takes. It ended such handovers where a sponsor ran. But what it held back kept even valuable coins under the old key for the whole patience. With no sponsor, its sweeps stuck at a rate that no top-up raises, and kept 55% of the vault from withdrawals. And coins too small to underpay still stalled it. That was worse than a wait which a top-up ends. [Bug 630](630-underpaid-sweeps-stalled-handovers.md) has the cases, and the tests that another try must pass.

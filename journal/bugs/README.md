@@ -15,7 +15,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 7 | [One failed write made a gateway delete its index](07-a-full-disk-deleted-the-index.md) | fixed | A lasting I/O error stops the node. A damaged index uses disk until its operator deletes it. |
 | 8 | [`log export --out` overwrote a key file](08-export-overwrites-a-key.md) | fixed | An export replaces an earlier one only if it holds all of its blocks. |
 | 9 | [The grace window ended before the new key was active](09-grace-window.md) | fixed | The last grace height can rise after an activation. On a public network a handover takes about three hours longer. New fields in reports, and a new event. |
-| 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed, and the rest given up | The recommended reserve is 35 BTC, and not 10. With too little, users prepay the highest rate, and sponsors pay for the rest of a handover. A lone withdrawal's first child is two and a half times as dear. |
+| 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed, and the rest given up | The recommended reserve is 35 BTC, and not 10. With too little, users prepay the highest rate, and a handover can wait for a top-up. A lone withdrawal's first child is two and a half times as dear. |
 | 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | fixed | A payment of less than 29,915 sat to the reserve is lost. |
 | 12 | [An epoch retired while a reorganisation could still undo its work](12-retirement-before-seasoning.md) | fixed | A handover takes `seasoning_blocks` longer, about 11 hours on Bitcoin. A lost deposit takes a vote before its epoch retires. |
 | 13 | [Held deposits became impossible to release](13-held-deposits-that-could-not-be-released.md) | fixed | Anyone can keep the old operators for longer with a small late deposit. A move can cost the reserve all that was paid in. |
@@ -248,7 +248,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 445 | [Two tests of forks each failed once on a very busy host, and some checks are milder](445-two-fork-tests-failed-on-a-busy-host.md) | open | Nothing yet. |
 | 446 | [Steady load kept out a withdrawal in parts](446-steady-load-keeps-parts-out.md) | fixed | A payout can wait behind a full queue and one set of parts. |
 | 447 | [Without estimates, the fee rate stayed at the highest floor](447-the-rate-stayed-at-the-highest-floor.md) | fixed | None known. |
-| 448 | [After a rotation in a fee spike, the vault waits under the old key](448-the-vault-waits-for-cheap-fees.md) | fixed | A handover in a spike pays the spike's rate for 99% of the vault. |
+| 448 | [After a rotation in a fee spike, the vault waits under the old key](448-the-vault-waits-for-cheap-fees.md) | fixed, but for a thin reserve | A handover in a spike pays the spike's rate for 99% of the vault. |
 | 490 | [A child that miners had lost was never sent again](490-a-lost-child-was-never-sent-again.md) | partly fixed | One submission for each waiting child and block. |
 | 491 | [Under Core 28 to 30, a small child kept the sponsor's out](491-a-small-child-kept-the-sponsor-out.md) | partly fixed | Such an eviction costs up to about 1.5 times the evicted fee. |
 | 492 | [Sponsors idled while the log stood still](492-sponsors-idled-in-an-outage.md) | fixed | In an outage, one node's estimate sets the bid. |
@@ -309,6 +309,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 587 | [A sponsor kept offering a coin that a reorganisation had undone](587-a-sponsor-offered-an-undone-coin.md) | fixed | None known. |
 | 588 | [A sponsor's own split pinned the payout that had funded it](588-a-sponsors-split-pinned-a-payout.md) | partly fixed | Such a coin is split `confirmation_depth` blocks later. |
 | 589 | [`sponsor drain` to its own address said that nothing was left](589-a-drain-to-itself.md) | fixed | Nothing. |
+| 630 | [Underpaid sweeps stalled handovers that used to end](630-underpaid-sweeps-stalled-handovers.md) | fixed, by undoing their rule | Bugs 10 and 448 stay open for a thin reserve. |
 
 ## What the fixes cost together
 

@@ -68,7 +68,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 |---|---|---|
 | 94, 17 | Spends that a reorganisation returns pin a payout for 14 days | Open ([94](94-spends-that-a-reorganisation-returns.md)): `known_bug_94_after_a_shallow_reorganisation_a_child_gets_past_two_spends_at_once` |
 | 323 † | Withdrawals wait behind an undone split, and the simulator counts that | Open ([323](323-a-wait-behind-an-undone-split.md)). Its seed was not played again |
-| 10 | A thin reserve stalls a handover | Fixed down to `min_fee_rate` ([10](10-rises-in-fees-overdraw-the-reserve.md)). Below that only depositors could pay: `known_bug_10_a_handover_that_the_reserve_cannot_pay_at_the_lowest_rate_ends_unaided` |
+| 10 | A thin reserve stalls a handover | Open ([10](10-rises-in-fees-overdraw-the-reserve.md)): `known_bug_10_a_handover_that_costs_more_than_the_reserve_holds_ends_unaided` |
 | 129 | Without estimates, the rate stays at the highest floor | Fixed ([447](447-the-rate-stayed-at-the-highest-floor.md)): `a_rate_that_only_floors_have_raised_falls_with_them` |
 | 305 † | A move that is undone after its signers have left never settles | Partly fixed ([305](305-leavers-and-an-undone-move.md)): `a_move_that_is_undone_after_its_signers_have_left_keeps_its_signatures`. Open for one that settles before the log has its signatures |
 | K11 | Steady load keeps out a withdrawal in parts | Fixed ([446](446-steady-load-keeps-parts-out.md)): `parts_queue_behind_ordinary_payouts_but_wait_for_other_parts`. Others' parts, or a full queue, still can |
@@ -101,7 +101,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 55, 57, 193, 41 | A solvent vault refuses or defers, after an outage or on a thin reserve | Open ([55](55-refused-after-an-outage.md), [57](57-a-prepaid-price-outruns-its-quote.md), [193](193-a-lack-of-coins-spent-the-reserve.md), [41](41-slow-blocks.md)) |
 | 20, 22, 82, 83, 174 | One lying or dead gateway leaves the client without a balance, progress or an address | Open ([20](20-follow-calls-a-paid-request-refused.md), [22](22-one-liar-beats-an-honest-gateway.md)). Quotes and deposits' fees are mended ([424](424-no-patience-for-a-restart.md), [479](479-a-dead-gateway-hides-a-refusal.md)) |
 | L3 | A payout in flight at the upgrade from rules 2 can never be raised | Open ([440](440-what-outside-testers-left-open.md)). It has no anchor output, and P1 forbids a replacement. That later payouts wait was refuted in two runs |
-| L5 | After a rotation in a fee spike, coins wait under the old key for a week | Fixed but for a hundredth of the vault ([448](448-the-vault-waits-for-cheap-fees.md)): `only_a_hundredth_of_the_vault_waits_for_cheap_fees` |
+| L5 | After a rotation in a fee spike, coins wait under the old key for a week | Fixed but for a hundredth of the vault ([448](448-the-vault-waits-for-cheap-fees.md)): `only_a_hundredth_of_the_vault_waits_for_cheap_fees`. Open for a thin reserve: `known_bug_448_a_thin_reserve_lets_only_a_hundredth_of_the_vault_wait` |
 | L6 | Sponsors idle while the log stands still | Fixed ([492](492-sponsors-idled-in-an-outage.md)): `a_sponsor_raises_a_payout_while_the_log_stands_still` |
 | L12 | Liars' junk fills every disk, and no alarm names them | Open |
 | L13 † | A cut was never tried at size, nor a split through the commands | Open |

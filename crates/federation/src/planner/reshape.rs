@@ -117,7 +117,7 @@ impl State {
         let is_alone = ahead().next().is_none();
 
         let choose = |bounds: Bounds, is_time: bool| match work {
-            Work::Sweep(_) => self.choose_sweep(pool, self.keeping_an_end(bounds), is_time, is_alone),
+            Work::Sweep(_) => self.choose_sweep(pool, bounds, is_time, is_alone),
             _ if !is_time => None,
             Work::Shape => {
                 within_or_beyond(bounds, is_alone && self.may_borrow_all(), |it| self.choose_shape(pool, it))
@@ -128,13 +128,10 @@ impl State {
             }
         };
         let hurried = (is_hurried && !is_time).then(|| choose(self.in_a_hurry(bounds), true));
-        let finish = || {
-            let Work::Sweep(epoch) = work else { return None };
-            let excess = (!is_time).then(|| self.choose_excess(pool, bounds, is_alone));
-            excess.flatten().or_else(|| self.choose_underpaid(epoch, bounds, is_alone))
-        };
+        let may_wait = matches!(work, Work::Sweep(_)) && !is_time;
+        let excess = || may_wait.then(|| self.choose_excess(pool, bounds, is_alone)).flatten();
         let Cut { inputs, outputs } =
-            hurried.flatten().or_else(|| choose(bounds, is_time)).or_else(finish)?;
+            hurried.flatten().or_else(|| choose(bounds, is_time)).or_else(excess)?;
         let purpose = match work {
             Work::Sweep(_) => Purpose::Sweep,
             _ if outputs.len() > inputs.len() => Purpose::Split,

@@ -30,46 +30,74 @@ fn only_a_hundredth_of_the_vault_waits_for_cheap_fees() {
     assert!(world.is_retired(0));
 }
 
-/// The reserve covers the sweep ten times over at the usual rate, and a fifth of it at the new one.
-fn rotated_with_a_thin_reserve(sweep_patience_blocks: u64, sponsored: bool) -> World {
-    let params = Params { fee_cover_percent: 125, sweep_patience_blocks, ..Params::default() };
+/// Fees have been at the lowest rate, and are `market` at the rotation. No sponsor helps.
+fn rotated_with(reserve: u64, coins: &[u64], params: Params, market: u64) -> World {
+    let params = Params { fee_cover_percent: 125, ..params };
     let params = Params { min_deposit: params.least_min_deposit(), ..params };
-    let mut world = World::unfounded(params, 20 * BTC - 1_200_000);
+    let mut world = World::unfounded(params, coins.iter().sum::<u64>() - reserve);
     world.finish_ceremony();
-    world.pay(&world.address(0), &[4_000_000; 500], Some(Memo::Reserve));
+    world.pay(&world.address(0), coins, Some(Memo::Reserve));
     world.advance(200);
-    (world.market, world.sponsored) = (FeeRate::per_vb(100), sponsored);
+    (world.market, world.sponsored) = (FeeRate::per_vb(market), false);
     world.advance(1);
     world.rotate(4..8);
     world
 }
 
+/// Bug 630. The reserve could sweep all coins at 1 sat/vB, but not at 2.
 #[test]
-fn a_thin_reserve_moves_what_it_can_at_once_and_sponsors_end_the_handover_after_the_patience() {
-    let mut world = rotated_with_a_thin_reserve(60, true);
-    world.advance(30);
-    assert!(world.state.books().coins[&Epoch(1)].total() > Amount::from_sat(2 * BTC));
-    assert_eq!(world.state.vault().flights().count(), 0, "nothing is underpaid yet");
-    world.advance(70);
-    assert!(world.is_retired(0) && !world.state.reserve().is_negative());
-    assert_eq!(world.count(|event| matches!(event, Event::CoinLeft { .. })), 0);
+fn a_thin_reserve_holds_nothing_back_from_valuable_coins() {
+    let params = Params { pool_coins: 20, sweep_patience_blocks: 1_008, ..Params::default() };
+    let mut world = rotated_with(55_000, &[vec![BTC; 20], vec![100_000; 500]].concat(), params, 1);
+    world.advance(35);
+    assert!(world.state.books().coins[&Epoch(1)].free.amount > Amount::from_sat(19 * BTC));
 }
 
+/// Bug 630. Sweeps that paid less than the rate of their day would still be stuck.
 #[test]
-fn an_emergency_handover_with_a_thin_reserve_ends_too() {
-    let mut world = rotated_with_a_thin_reserve(0, true);
+fn a_top_up_ends_an_emergency_handover_with_a_thin_reserve() {
+    let params = Params { sweep_patience_blocks: 0, ..Params::default() };
+    let mut world = rotated_with(1_200_000, &[4_000_000; 500], params, 100);
+    world.advance(20);
+    assert!(!world.is_retired(0));
+    world.market = FeeRate::per_vb(5);
+    world.top_up();
+    world.advance(40);
+    assert!(world.is_retired(0));
+}
+
+/// Bug 630.
+#[test]
+fn haste_does_not_spend_a_reserve_that_ends_the_handover_once_a_spike_has_eased() {
+    let params = Params { sweep_patience_blocks: 30, ..Params::default() };
+    let mut world = rotated_with(6_000_000, &[4_000_000; 500], params, 400);
+    world.advance(12);
+    world.market = FeeRate::per_vb(80);
     world.advance(60);
-    assert!(world.is_retired(0) && !world.state.reserve().is_negative());
+    assert!(world.is_retired(0));
 }
 
+/// Bug 630.
 #[test]
-fn without_a_sponsor_withdrawals_go_on_and_the_handover_ends_when_fees_fall() {
-    let mut world = rotated_with_a_thin_reserve(4, false);
+fn a_handover_that_waits_for_a_top_up_borrows_no_coins_from_withdrawals() {
+    let params = Params { sweep_patience_blocks: 4, ..Params::default() };
+    let mut world = rotated_with(1_200_000, &[4_000_000; 500], params, 100);
     world.advance(60);
     assert!(!world.is_retired(0));
-    let answer = world.withdraw(5 * BTC);
+    let answer = world.withdraw(12 * BTC);
     assert!(matches!(answer, Event::Accepted { .. }), "{answer:?}");
     world.market = FeeRate::per_vb(5);
     world.advance(60);
     assert!(world.is_retired(0));
+}
+
+/// The reserve covers a fifth of the sweep at the spike's rate.
+#[test]
+#[should_panic(expected = "the vault waits")]
+fn known_bug_448_a_thin_reserve_lets_only_a_hundredth_of_the_vault_wait() {
+    let params = Params { sweep_patience_blocks: 1_008, ..Params::default() };
+    let mut world = rotated_with(1_200_000, &[4_000_000; 500], params, 100);
+    world.sponsored = true;
+    world.advance(40);
+    assert!(world.state.books().coins[&Epoch(0)].total() <= Amount::from_sat(BTC / 5), "the vault waits");
 }

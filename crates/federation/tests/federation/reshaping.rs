@@ -219,8 +219,7 @@ fn requests_that_lack_coins_in_a_spike_leave_the_reserve_a_handover() {
             world.rotate(4..8);
         }
         world.advance(1);
-        assert_eq!(reshapes(&world).count() > 0, is_handing_over, "only a handover does not wait");
-        world.sponsored = false;
+        assert_eq!(reshapes(&world).count(), 0, "the work waits");
         for _ in 0..10 {
             let request = Request { max_fee: Some(sats(100_000)), ..world.request(39 * BTC) };
             assert!(!matches!(world.ask(&request), Some(Event::Accepted { .. })));

@@ -172,11 +172,16 @@ fn a_flood_of_deposits_stalls_no_handover_at_the_rate_that_it_has_paid_for() {
     }
 }
 
-/// The deposits have paid for a tenth of this rate, so sponsors add the rest.
+/// Whatever has come after the deposits, their small coins are all that waits, and fees that fall end it unaided.
 #[test]
-fn a_flood_of_deposits_before_a_rise_holds_up_no_handover() {
-    let world = flooded(2_000, false, &[1, 500]);
-    assert!(world.is_retired(0) && !world.state.reserve().is_negative());
+fn a_flood_of_deposits_before_a_rise_holds_up_only_its_own_coins_and_only_while_the_rise_lasts() {
+    let mut world = flooded(2_000, false, &[1, 500]);
+    let left = world.state.vault().pool(federation::Epoch(0)).unwrap();
+    assert!(left.largest_first().all(|coin| coin.amount == priced().min_deposit));
+    assert!(!world.state.can_afford(world.state.sweep_cost()));
+    world.market = FeeRate::per_vb(1);
+    world.advance(400);
+    assert!(world.is_retired(0));
 }
 
 /// A deposit pays for its pieces at the rate of its day. Its owner then has a payout take it in a spike.
@@ -197,13 +202,13 @@ fn a_giant_that_was_deposited_in_the_calm_is_not_cut_up_in_a_spike() {
 }
 
 /// The spike outlasts the patience. In it the reserve could merge, sweep or write off only some of the small coins.
-/// No sponsor helps.
 #[test]
 fn a_long_spike_does_not_spend_what_would_end_the_handover_once_fees_fall() {
-    for (small, rotates_first) in [(100_000, true), (100_000, false), (10_000, true)] {
+    let cases = [(100_000, true), (100_000, false), (10_000, true)];
+    for ((small, rotates_first), sponsored) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let params = Params { max_coins: 3_000, ..priced() };
         let mut world = World::unfounded(params, 20 * BTC + 5_000 * small - 20_000_000);
-        world.sponsored = false;
+        world.sponsored = sponsored;
         world.finish_ceremony();
         world.advance(30);
         world.market = FeeRate::per_vb(400);
@@ -211,9 +216,8 @@ fn a_long_spike_does_not_spend_what_would_end_the_handover_once_fees_fall() {
         world.advance(if rotates_first { 6 } else { 40 });
         world.rotate(4..8);
         world.advance(60);
-        let free = world.state.vault().pool(federation::Epoch(0)).and_then(|it| it.largest_first().next());
-        let left = world.state.vault().flights().map(|it| it.planned.inputs[0]).chain(free);
-        assert_eq!(left.map(|coin| coin.amount).max(), Some(sats(small)), "valuable coins go at once");
+        let left = world.state.vault().pool(federation::Epoch(0)).unwrap();
+        assert_eq!(left.largest_first().next().unwrap().amount, sats(small), "valuable coins go at once");
         world.market = FeeRate::per_vb(5);
         world.advance(60);
         assert!(world.is_retired(0), "coins of {small} sat, with {} left", world.state.reserve());
