@@ -214,7 +214,9 @@ def probed(facts, when):
 def spend_a_young_coin(facts):
     spends = ((txid, coin[0]) for txid, (transaction, _) in facts.taken.items() for coin in transaction.inputs)
     txid, source = next(spend for spend in spends if spend[1] not in facts.taken)
-    facts.planned_at[txid] = facts.settlement_of(source)
+    # Several blocks can settle at one position, so only the one before the coin was ripe is sure to be too early.
+    ripe = facts.mined_at[source] + facts.params.seasoning_blocks
+    facts.planned_at[txid] = facts.settled_at[ripe] - 1
 
 
 def accept_after(kind):
