@@ -13,7 +13,11 @@ impl Devnet {
         for name in replicas.iter().map(AsRef::as_ref) {
             let replica = self.node(name)?;
             let says_so = async || Ok(replica.awaited().await.filter(|names| names == awaited));
-            eventually(&format!("{name} to wait for {awaited}"), says_so).await?;
+            if let Err(error) = eventually(&format!("{name} to wait for {awaited}"), says_so).await {
+                let log = fs::read_to_string(self.dir().join(name).join("log")).unwrap_or_default();
+                return Err(error
+                    .context(format!("it waits for {:?}, and has logged:\n{log}", replica.awaited().await)));
+            }
         }
         for name in replicas {
             fs::write(self.data_dir(name.as_ref()).join("bulletin/vote-without-witnesses"), awaited)?;
