@@ -105,8 +105,13 @@ impl Founders {
         }
         self.operators[ALICE].hot.start("gateway");
         for operator in self.operators[..DAVE].iter().filter(|_| rules == RULES) {
-            let waits = async || operator.replica_says().await.filter(|words| words.contains("signer dave"));
-            eventually("a replica to wait for Dave", waits).await;
+            // One that has heard two signers before those took the cut needs no waiver.
+            let waits_or_votes = async || {
+                let log = fs::read_to_string(operator.hot.file("bulletin.log")).unwrap();
+                let votes = log.split_once("has taken a cut")?.1.contains("voting height");
+                (votes || operator.replica_says().await?.contains("signer dave")).then_some(())
+            };
+            eventually("a replica to vote, or to wait for Dave", waits_or_votes).await;
             operator.hot.run("echo 'dave, signer dave' >bulletin-data/bulletin/vote-without-witnesses").await;
         }
         self.alice().await_json("status", "/caught_up", true).await;

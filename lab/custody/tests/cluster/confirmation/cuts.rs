@@ -115,6 +115,22 @@ async fn await_words(devnet: &Devnet, nodes: &[&str], words: &str) -> Result<()>
     Ok(())
 }
 
+/// A replica that takes the cut before two signers do hears them as caught up, and then rightly needs no waiver.
+async fn waive_after_the_cut(devnet: &Devnet, replicas: &[&str], awaited: &str) -> Result<()> {
+    for name in replicas {
+        let waits_or_votes = async || {
+            let log = fs::read_to_string(devnet.dir().join(name).join("log"))?;
+            let votes =
+                log.split_once("has taken a cut").is_some_and(|(_, later)| later.contains("voting height"));
+            Ok((votes || devnet.node(name)?.awaited().await.as_deref() == Some(awaited)).then_some(()))
+        };
+        eventually(&format!("{name} to vote, or to wait for {awaited}"), waits_or_votes).await?;
+    }
+    let waive =
+        |name: &&str| fs::write(devnet.data_dir(name).join("bulletin/vote-without-witnesses"), awaited);
+    Ok(replicas.iter().try_for_each(waive)?)
+}
+
 fn copy_genesis(devnet: &Devnet, folder: &str) -> Result<()> {
     fs::create_dir(devnet.dir().join(folder))?;
     for file in ["genesis.toml", "balances.bin"] {
@@ -266,7 +282,7 @@ async fn of_two_rival_cuts_only_the_one_with_a_quorum_answers() -> Result<()> {
     assert!(clients.acknowledged_up_to(0) <= last_kept);
     devnet.wipe("s3").await?;
     devnet.start("s3").await?;
-    devnet.waive(&FOUNDING, "signer s4").await?;
+    waive_after_the_cut(&devnet, &FOUNDING, "signer s4").await?;
     clients.are_served_by(0).await?;
     assert!(clients.acknowledged_up_to(1) <= last_kept);
     devnet.wipe("g2").await?;
