@@ -1,6 +1,6 @@
 # 10. Small rises in fees send depositors' money to miners
 
-**Status:** partly fixed, and the rest given up
+**Status:** partly fixed, and open for a thin reserve
 
 **Found by:** our own list of known weaknesses. The independent check of promises and an independent tester of the money rules reproduced it at `d894cfd`.
 

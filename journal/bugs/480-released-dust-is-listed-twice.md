@@ -12,4 +12,4 @@
 
 **Test.** `a_restored_gateway_repeats_and_skips_no_dust_that_is_released`. This fix caused [621](621-a-cursor-skipped-released-dust.md).
 
-**Cost.** A reader of that account's deposits must go on at another gateway, or follow `status=credited`.
+**Cost.** See [621](621-a-cursor-skipped-released-dust.md).

@@ -4,7 +4,7 @@
 
 **Found** by runs of `.ci/run`.
 
-**`of_two_rival_cuts_only_the_one_with_a_quorum_answers`** waited in vain for a replica to await a signer. That repeated once in about 160 runs on a busy host. The logs show that the replica had taken the cut 0.4 s before two signers did. It heard those as caught up, with nothing beyond its log, which is [the first way](../98-silence-is-no-answer.md) to vote, and needs no waiver. We first suspected the new reader, wrongly. The test now waives each replica that waits, and lets one that votes do so. Its faults, load and other demands are the same, and the released test demanded no wait at all.
+**`of_two_rival_cuts_only_the_one_with_a_quorum_answers`** waited in vain for a replica to await a signer. That repeated once in about 160 runs on a busy host. The logs show that the replica had taken the cut 0.4 s before two signers did. It heard those as caught up, with nothing beyond its log, which is [the first way](../98-silence-is-no-answer.md) to vote, and needs no waiver. We first suspected the new reader, wrongly. The test now lets a replica vote without a waiver only if it took the cut before both signers. A second reader asked for that condition, since our first form let any vote pass. Faults and load are the same. `cut_without_dave`, which only sets the stage for [bug 516](516-a-missed-cut-and-upgrade.md), has the same race, and lets any replica vote.
 
 **The profile `lean`** said that a falsified record had passed. The falsification moved a spend to the position at which its coin had settled. On a busy host several blocks settle at one position, so the coin was ripe there, and the record still true. It now moves the spend to just before the coin is ripe, which is the smallest lie. The kept record then fails as it should.
 

@@ -15,7 +15,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 7 | [One failed write made a gateway delete its index](07-a-full-disk-deleted-the-index.md) | fixed | A lasting I/O error stops the node. A damaged index uses disk until its operator deletes it. |
 | 8 | [`log export --out` overwrote a key file](08-export-overwrites-a-key.md) | fixed | An export replaces an earlier one only if it holds all of its blocks. |
 | 9 | [The grace window ended before the new key was active](09-grace-window.md) | fixed | The last grace height can rise after an activation. On a public network a handover takes about three hours longer. New fields in reports, and a new event. |
-| 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed, and the rest given up | The recommended reserve is 35 BTC, and not 10. With too little, users prepay the highest rate, and a handover can wait for a top-up. A lone withdrawal's first child is two and a half times as dear. |
+| 10 | [Small rises in fees send depositors' money to miners](10-rises-in-fees-overdraw-the-reserve.md) | partly fixed, and open for a thin reserve | The recommended reserve is 35 BTC, and not 10. With too little, users prepay the highest rate, and a handover can wait for a top-up. A lone withdrawal's first child is two and a half times as dear. |
 | 11 | [A gift of dust drains the reserve](11-a-gift-of-dust-drains-the-reserve.md) | fixed | A payment of less than 29,915 sat to the reserve is lost. |
 | 12 | [An epoch retired while a reorganisation could still undo its work](12-retirement-before-seasoning.md) | fixed | A handover takes `seasoning_blocks` longer, about 11 hours on Bitcoin. A lost deposit takes a vote before its epoch retires. |
 | 13 | [Held deposits became impossible to release](13-held-deposits-that-could-not-be-released.md) | fixed | Anyone can keep the old operators for longer with a small late deposit. A move can cost the reserve all that was paid in. |
@@ -267,12 +267,12 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 477 | [Another federation's balance is shown despite `--genesis`](477-another-federations-balance.md) | fixed | One more call. With `--genesis`, a statement asks one gateway at a time. |
 | 478 | [The example bridge's books stay wrong, and it fails orders that would be payable](478-the-bridge-keeps-a-cursor-without-the-past.md) | fixed | An order that will fail can wait for an earlier one first. |
 | 479 | [A dead gateway hides a quote's refusal, and a deposit's fee](479-a-dead-gateway-hides-a-refusal.md) | fixed | While the honest gateways are down, a liar can end the wait for a quote. Nothing is signed then. |
-| 480 | [A restored gateway lists released dust twice](480-released-dust-is-listed-twice.md) | fixed | A reader of that account's deposits must go on at another gateway, or follow `status=credited`. |
+| 480 | [A restored gateway lists released dust twice](480-released-dust-is-listed-twice.md) | fixed | See 621. |
 | 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 509 | [Two checks failed by their own fault, and a run of CI by a full disk](509-two-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
-| 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block | See 620. |
+| 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
 | 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | partly fixed | After such a release, readers without a `status` must start again at that gateway. |
 | 622 | [`account deposit --genesis --amount` showed another federation's fee](622-another-federations-deposit-fee.md) | fixed | One more call. |

@@ -216,7 +216,7 @@ def spend_a_young_coin(facts):
     txid, source = next(spend for spend in spends if spend[1] not in facts.taken)
     # Several blocks can settle at one position, so only the one before the coin was ripe is sure to be too early.
     ripe = facts.mined_at[source] + facts.params.seasoning_blocks
-    facts.planned_at[txid] = facts.settled_at[ripe] - 1
+    facts.planned_at[txid] = min(it["position"] for it in facts.happened("block_settled") if it["height"] == ripe) - 1
 
 
 def accept_after(kind):

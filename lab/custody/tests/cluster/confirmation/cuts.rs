@@ -115,16 +115,26 @@ async fn await_words(devnet: &Devnet, nodes: &[&str], words: &str) -> Result<()>
     Ok(())
 }
 
-/// A replica that takes the cut before two signers do hears them as caught up, and then rightly needs no waiver.
+/// When this node took a cut, in a form that sorts, and what it has logged since.
+fn since_the_cut(devnet: &Devnet, node: &str) -> Result<(String, String)> {
+    let log = fs::read_to_string(devnet.dir().join(node).join("log"))?;
+    let (before, later) = log.split_once("has taken a cut").context("it has taken no cut")?;
+    let time =
+        before.lines().last().and_then(|line| line.split(' ').next()).context("the line has no time")?;
+    Ok((time.into(), later.into()))
+}
+
+/// A replica that takes the cut before s1 and s2 do can hear them as caught up, and then needs no waiver. Any other must wait.
 async fn waive_after_the_cut(devnet: &Devnet, replicas: &[&str], awaited: &str) -> Result<()> {
+    let first_signer = since_the_cut(devnet, "s1")?.0.min(since_the_cut(devnet, "s2")?.0);
+    await_words(devnet, replicas, "has taken a cut").await?;
     for name in replicas {
-        let waits_or_votes = async || {
-            let log = fs::read_to_string(devnet.dir().join(name).join("log"))?;
-            let votes =
-                log.split_once("has taken a cut").is_some_and(|(_, later)| later.contains("voting height"));
+        let waits_or_may_vote = async || {
+            let (time, later) = since_the_cut(devnet, name)?;
+            let votes = time < first_signer && later.contains("voting height");
             Ok((votes || devnet.node(name)?.awaited().await.as_deref() == Some(awaited)).then_some(()))
         };
-        eventually(&format!("{name} to vote, or to wait for {awaited}"), waits_or_votes).await?;
+        eventually(&format!("{name} to wait for {awaited}"), waits_or_may_vote).await?;
     }
     let waive =
         |name: &&str| fs::write(devnet.data_dir(name).join("bulletin/vote-without-witnesses"), awaited);
