@@ -52,7 +52,7 @@ They keep their faults, load and seeds. `waive` first demands that each replica 
 | Test | Change |
 |---|---|
 | in `bulletin`: `after_each_power_cut_…`, `three_old_disks_…`, `three_empty_disks_…`, `a_late_member_…`, `beside_a_dead_replica_another_…`, `replicas_skip_no_block_…`, the two `a_liar_gets_no_help_…`, `…_although_one_member_never_had_it`, `nothing_is_shown_or_read_…`, and the five of `lost_votes.rs` that stop a view halfway | They demand the wait, waive, and demand progress. |
-| in `cluster`: `after_each_power_cut_…`, `the_dead_replicas_return_…`, `of_two_rival_cuts_…`; `bench handover --fault power-cut` | The same, but see [bug 509](bugs/509-two-checks-failed-by-their-own-fault.md). |
+| in `cluster`: `after_each_power_cut_…`, `the_dead_replicas_return_…`, `of_two_rival_cuts_…`; `bench handover --fault power-cut` | The same, but see [bug 509](bugs/509-four-checks-failed-by-their-own-fault.md). |
 | `a_founding_waits_for_every_replica_and_for_no_member` | It is now `…_and_every_member`. `members_that_keep_running_…` starts its members before the founding. |
 | `known_bug_136_…`, `known_bug_288_…` | They are ordinary tests. The holders return, and the log must go on from their blocks. |
 | `two_replicas_that_run_twice_…`; in `cluster`, `a_new_committee_cannot_take_over_…` and `the_log_is_cut_before_…` | Their signers restarted beside no quorum, and now do nothing there, so the fault no longer came about. Liars answer until they have caught up. The assertions are the same. |

@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +33,14 @@ def nobody_may_leave_beside_a_signer_that_has_just_died(watcher: Watcher, devnet
     assert not answer["may_leave"], answer
     watcher.sees("#switch-off", "s1, s2, s3Must stay on")
     devnet.start("s4")
+    # Its first report may rightly say that it cannot sign yet, and until that comes the one from before its death stands.
+    started = time.monotonic()
+
+    def is_back(members: Any) -> bool:
+        s4 = next(it for it in members["items"] if it["name"] == "s4")
+        return bool(s4["able"]) and not s4.get("trouble") and s4["last_report_age_ms"] / 1000 + 2 < time.monotonic() - started
+
+    devnets.eventually(lambda: devnet.get("members"), is_back)
 
 
 def only_the_dead_are_called_missing(watcher: Watcher, devnet: Devnet) -> None:

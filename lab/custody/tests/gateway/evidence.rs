@@ -197,8 +197,7 @@ async fn a_restored_gateway_lists_held_deposits_oldest_first() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proven_address_comes_with_its_fee_while_a_gateway_is_down() -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
-    let (account, genesis) =
-        (AccountName(bank.devnet.depositors()?.account(0)), bank.devnet.dir().join("genesis.toml"));
+    let (account, genesis) = (bank.devnet.depositors()?.account(0), bank.devnet.dir().join("genesis.toml"));
     let line = format!(
         "account deposit hex:{account} --amount 1000000 --genesis {} --gateway {}",
         genesis.display(),

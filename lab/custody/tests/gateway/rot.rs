@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use client::api::WithdrawalQuery;
+use federation::Position;
 use fjall::{Database, KeyspaceCreateOptions};
 use futures::future::try_join_all;
 use harness::Options;
@@ -35,6 +36,14 @@ async fn rot_in_a_table_does_not_end_the_gateway() -> Result<()> {
     let all = WithdrawalQuery { limit: Some(1_000), ..WithdrawalQuery::default() };
     let page = eventually("the whole list", async || bank.gateways[0].withdrawals(&all).await.ok()).await?;
     assert_eq!(page.items.len() as u64, WITHDRAWALS);
+    // That list reads only some of the events.
+    let last = bank.recorder.events_after(Position(0)).last().context("no event")?.0;
+    let read_all = async || {
+        let mut events = bank.gateways[0].events(Position(0)).await.ok()?;
+        while events.next().await.ok()??.position < last {}
+        Some(())
+    };
+    eventually("all events", read_all).await?;
     for (request, accepted) in requests.iter().zip(accepted) {
         assert_eq!(bank.ask(0, request).await?, accepted);
     }

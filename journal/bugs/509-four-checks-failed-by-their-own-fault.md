@@ -1,4 +1,4 @@
-# 509. Two checks failed by their own fault, and a run of CI by a full disk
+# 509. Four checks failed by their own fault, and a run of CI by a full disk
 
 **Status:** fixed.
 
@@ -7,6 +7,10 @@
 **`of_two_rival_cuts_only_the_one_with_a_quorum_answers`** waited in vain for a replica to await a signer. That repeated once in about 160 runs on a busy host. The logs show that the replica had taken the cut 0.4 s before two signers did. It heard those as caught up, with nothing beyond its log, which is [the first way](../98-silence-is-no-answer.md) to vote, and needs no waiver. We first suspected the new reader, wrongly. The test now lets a replica vote without a waiver only if it took the cut before both signers. A second reader asked for that condition, since our first form let any vote pass. Faults and load are the same. `cut_without_dave`, which only sets the stage for [bug 516](516-a-missed-cut-and-upgrade.md), has the same race, and lets any replica vote.
 
 **The profile `lean`** said that a falsified record had passed. The falsification moved a spend to the position at which its coin had settled. On a busy host several blocks settle at one position, so the coin was ripe there, and the record still true. It now moves the spend to just before the coin is ripe, which is the smallest lie. The kept record then fails as it should.
+
+**`rot_in_a_table_does_not_end_the_gateway`** once said that no read had met the rot. It flips the middle bit of a table, and then read only the withdrawals. We take it that the bit lay among other events, but did not keep the table. The test now reads every event too.
+
+**The dashboard's check of blame** saw s4 called unable. The scene before had just restarted s4, whose first report rightly says so, and its report from before the restart had let the page say "Healthy". That scene now waits for a new report in which s4 is able.
 
 **One run ended with "No space left on device"** while it built, with 19 GB free. [The guide to testing](../../docs/testing.md) now says how much it needs.
 
