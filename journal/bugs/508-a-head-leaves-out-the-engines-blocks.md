@@ -2,7 +2,7 @@
 
 **Status:** open.
 
-**Found** by a whole run of CI, while other tests of ours shared its processors and disk. It may be the first failure of [bug 445](445-two-fork-tests-failed-on-a-busy-host.md) again. Neither test has been changed, and the causes are inferred.
+**Found** by a whole run of CI, while other tests of ours shared its processors and disk. It may be the first failure of [bug 445](445-two-fork-tests-failed-on-a-busy-host.md) again. The causes are inferred.
 
 **`old_disks_wait_for_the_last_replica_if_the_members_come_from_images` saw two blocks confirmed at position 12.** All members had lost their disks, and three replicas had gone back to old ones. Those rightly waited for the fourth. They voted 50 ms after its start, went on from block 11, and made another block 12. The fourth had archived the test's entry, but had been killed before it archived block 12. We do not know whether its engine held that block. If it did not, no node did, and the test demands too much. If it did, a confirmed block was lost that a node still held.
 
@@ -10,7 +10,11 @@
 
 **Cause.** A replica tells its head from its log, as soon as its port is open. Its engine's store delivers later blocks a moment afterwards, and its journal of votes only once it votes.
 
-**Fix to try.** Tell no head until the store has delivered all that it has, and show the journal's newest certificate too.
+**Tried.** [Counting a returning replica only after a second](508-a-second-to-settle.patch), so that its store could deliver. The first test still saw two blocks in 6 of 96 runs on a starved host, and 3 more failed in ways that we did not look at. So the store did not have that block, and the patch is not landed.
+
+**The first test is changed.** It destroys every copy but replica 0's, and had seen only to it that this one had the entry. Later blocks can be confirmed without replica 0, and then no node has them. It now waits until replica 0 has archived all that was confirmed. So it no longer meets a block that only the journal of votes holds, which stays open.
+
+**Fix to try.** Show the journal's newest certificate too.
 
 **Tests.** None shows it on demand.
 

@@ -214,6 +214,11 @@ impl Members {
         log
     }
 
+    /// The highest position that any gateway has been shown.
+    pub fn highest_shown(&self) -> u64 {
+        self.shown.lock().unwrap().iter().map(|(position, _)| position.0).max().unwrap_or(0)
+    }
+
     /// No member has ended, and no two blocks that gateways have been shown contradict each other.
     pub fn assert_one_history(&self) {
         self.running.values().for_each(|member| _ = member.last());

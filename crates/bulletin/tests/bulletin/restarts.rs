@@ -230,9 +230,12 @@ async fn old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
     (1..4).for_each(|index| back_up(&net, index));
     net.resume(0);
     let before = members.confirm_an_entry(&gateway, &net.cluster).await;
-    until_archived(&net, 0, &before).await;
     members.stop_all();
     drop(gateway);
+    // Blocks after the entry were confirmed too, perhaps without replica 0. Every other copy is about to be destroyed.
+    let index = net.setups[0].config.log_folder(0).join("index");
+    let has_all = || fs::metadata(&index).unwrap().len() / 8 >= members.highest_shown();
+    until("replica 0 to archive all that was confirmed", has_all).await;
     net.kill_all();
     (1..4).for_each(|index| roll_back(&net, index));
     // An image may even hold the waiver of an earlier day.
