@@ -12,7 +12,7 @@
 
 **Tried.** [Counting a returning replica only after a second](508-a-second-to-settle.patch), so that its store could deliver. The first test still saw two blocks in 6 of 96 runs on a starved host, and 3 more failed in ways that we did not look at. So the store did not have that block, and the patch is not landed.
 
-**The first test is changed.** It destroys every copy but replica 0's, and had seen only to it that this one had the entry. Later blocks can be confirmed without replica 0, and then no node has them. It now waits until replica 0 has archived all that was confirmed. So it no longer meets a block that only the journal of votes holds, which stays open.
+**The first test is changed.** It destroys every copy but replica 0's, and had seen only to it that this one had the entry. Later blocks can be confirmed without replica 0, and then no node has them. It now waits until replica 0 has archived all that was confirmed. So it no longer meets a block that only the journal of votes holds, which stays open. A second reader agreed that the old form could demand a block that no disk held, and warned that the new one can hide this bug. In 92 runs on the starved host, the new form never saw two blocks confirmed. Once a bare reader halted at a fork, which we have not traced.
 
 **Fix to try.** Show the journal's newest certificate too.
 
