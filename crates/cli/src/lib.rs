@@ -144,7 +144,7 @@ pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // It may quote a stranger's file, or a gateway.
-            eprintln!("error: {}", print::harmless(client::words::without_logins(&error)));
+            eprintln!("error: {}", print::harmless(service::logging::without_logins(&error)));
             ExitCode::FAILURE
         }
     }

@@ -77,20 +77,6 @@ pub fn outputs(withdrawal: &Withdrawal) -> Option<String> {
     Some(format!("{earlier}{txid}:{vout}"))
 }
 
-/// Any error may quote a URL that was given in the wrong place. A password may hold anything, even another URL, so all
-/// between the first `://` and the last `@` goes. The examples that messages give do not count.
-pub fn without_logins(error: &anyhow::Error) -> String {
-    const EXAMPLES: [&str; 2] = ["://user:password", "://name:password"];
-    let mut text = format!("{error:#}");
-    let ends_login = |&at: &usize| !EXAMPLES.iter().any(|example| text[..at].ends_with(example));
-    if let Some(end) = text.rmatch_indices('@').map(|(at, _)| at).find(ends_login)
-        && let Some(scheme) = text[..end].find("://")
-    {
-        text.replace_range(scheme..end, "://***");
-    }
-    text
-}
-
 /// An account that money is about to be paid to. Half of all typos in hex are also keys, so hex has to be asked for.
 pub fn payee(text: &str) -> anyhow::Result<Key> {
     let text = text.trim();
@@ -112,18 +98,6 @@ pub fn payee(text: &str) -> anyhow::Result<Key> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn an_error_keeps_its_examples_and_loses_every_login() {
-        let shown = |text: &'static str| without_logins(&anyhow::anyhow!(text));
-        let example = "expected http://host:port or https://name:password@host";
-        assert_eq!(shown(example), example);
-        assert_eq!(shown("http://a:b @/c@one, https://token@two"), "http://***@two");
-        assert_eq!(
-            shown("http://a:b://c@one is not http://user:password@host"),
-            "http://***@one is not http://user:password@host"
-        );
-    }
 
     #[test]
     fn amounts_are_grouped_and_no_date_is_too_late() {

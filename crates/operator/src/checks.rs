@@ -3,8 +3,8 @@
 use std::fmt;
 
 use anyhow::{Result, bail};
-use client::words::without_logins;
 use serde::Serialize;
+use service::logging::without_logins;
 
 /// The outcome of some checks.
 #[derive(Serialize)]
@@ -46,7 +46,7 @@ impl Checks {
 
     fn record(&mut self, subject: &str, found: Result<String>, on_error: Outcome) {
         let (outcome, detail) =
-            found.map_or_else(|e| (on_error, without_logins(&e)), |fine| (Outcome::Ok, fine));
+            found.map_or_else(|e| (on_error, without_logins(&e)), |fine| (Outcome::Ok, without_logins(fine)));
         self.checks.push(Check { subject: subject.into(), outcome, detail });
     }
 

@@ -108,6 +108,16 @@ fn a_hostile_file_cannot_write_on_the_terminal_through_an_error() {
 }
 
 #[test]
+fn a_login_without_a_scheme_is_quoted_without_its_password() {
+    let folder = tempfile::tempdir().unwrap();
+    for url in ["alice:hunter@127.0.0.1:1", "http:/alice:hunter@127.0.0.1:1"] {
+        let output = run(Command::new(CUSTODY).args(["audit", "--genesis", url]).current_dir(&folder), 1);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.contains(":***@127.0.0.1:1") && !said.contains("hunter"), "{said}");
+    }
+}
+
+#[test]
 fn a_url_in_place_of_a_file_is_quoted_without_its_password() {
     let folder = tempfile::tempdir().unwrap();
     for command in ["audit --genesis", "card show", "keys show", "signer --config", "config check signer"] {
