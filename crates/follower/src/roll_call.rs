@@ -30,6 +30,8 @@ const MISSED_POLLS: usize = 4;
 const ANSWER_HOLDS_FOR: Duration = Duration::from_millis(2_500);
 /// How long a caller waits for the answers to a poll of its own.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// And how long in all, until the members have taken another block. A client gives a gateway five seconds.
+const PATIENCE_FOR_A_BLOCK: Duration = Duration::from_millis(3_500);
 const QUEUED_ANSWERS: usize = 256;
 
 /// What the polls show. A member that is in none of these sets may be running, or not.
@@ -93,6 +95,10 @@ impl Book {
         self.polls.front().copied().filter(|_| self.polls.len() == MISSED_POLLS).unwrap_or_default()
     }
 
+    fn position_of(&self, member: &Key) -> Option<u64> {
+        Some(self.members.get(member)?.claim?.position)
+    }
+
     fn roll(&self, since: Moment) -> Roll {
         let (mut roll, (oldest, confirmed)) = (Roll::default(), self.oldest_poll());
         for (member, line) in &self.members {
@@ -119,7 +125,8 @@ impl RollCall {
         self.book.borrow().roll(now().saturating_sub(ANSWER_HOLDS_FOR.as_nanos() as u64))
     }
 
-    /// The same, but a member counts as running only if it answers after this call.
+    /// The same, but a member counts as running only if it takes a block after this call. One that is stopped for a cut, or whose
+    /// disk hangs, goes on answering.
     pub async fn fresh(&self) -> Roll {
         let (since, mut book) = (now(), self.book.subscribe());
         self.is_wanted.notify_one();
@@ -128,7 +135,24 @@ impl RollCall {
             !book.members.is_empty() && book.members.values().all(is_settled)
         };
         let _ = timeout(PATIENCE, book.wait_for(is_complete)).await;
-        self.book.borrow().roll(since)
+        let first: BTreeMap<_, _> = {
+            let book = book.borrow();
+            book.roll(since).running.into_iter().map(|member| (member, book.position_of(&member))).collect()
+        };
+        let has_moved =
+            |book: &Book, member| first.get(member).is_some_and(|at| book.position_of(member) > *at);
+        let have_all_moved = |book: &Book| {
+            let is_done = first.keys().all(|member| has_moved(book, member));
+            if !is_done {
+                self.is_wanted.notify_one();
+            }
+            is_done
+        };
+        let _ = timeout(PATIENCE_FOR_A_BLOCK.saturating_sub(age(since)), book.wait_for(have_all_moved)).await;
+        let book = self.book.borrow();
+        let movers = first.keys().filter(|member| has_moved(&book, member)).copied().collect();
+        let roll = book.roll(since);
+        Roll { running: &roll.running & &movers, ..roll }
     }
 
     /// Polls once a second, and whenever a caller waits.

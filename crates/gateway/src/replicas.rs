@@ -13,11 +13,20 @@ use follower::{
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use crate::answers::copies::Copies;
 
-/// One connection and one signature a second cost a replica nothing, and `may-leave` needs fresh news.
+/// One connection and one signature a second cost a replica nothing.
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// No caller can make the questions more frequent than this.
+const LEAST_PAUSE: Duration = Duration::from_millis(125);
+/// How long a caller waits for answers of its own. A client gives a gateway five seconds.
+const FRESH_ANSWERS_WITHIN: Duration = Duration::from_secs(3);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// A replica that hangs gives no answer at all, so an old one must run out.
 const ANSWER_HOLDS_FOR: Duration = Duration::from_secs(4);
 /// How long a start waits for replicas that neither answer nor refuse.
@@ -30,7 +39,22 @@ pub(crate) struct ReplicaWatch {
     /// Of the current volume's replicas, by key.
     heard: Mutex<HashMap<[u8; 32], Heard>>,
     /// What they last said of their links and of the finished volumes, and when.
-    health: Mutex<HashMap<[u8; 32], (Instant, Health)>>,
+    health: Mutex<HashMap<[u8; 32], (Answered, Health)>>,
+    /// Has all replicas asked again soon.
+    wanted: watch::Sender<()>,
+}
+
+/// When a question was put, and when its answer came.
+#[derive(Clone, Copy)]
+struct Answered {
+    asked: Instant,
+    at: Instant,
+}
+
+impl Answered {
+    fn holds(&self) -> bool {
+        self.at.elapsed() < ANSWER_HOLDS_FOR
+    }
 }
 
 #[derive(Clone)]
@@ -40,7 +64,7 @@ struct Heard {
     /// Whether a question has ended, in any way.
     was_asked: bool,
     /// When it answered the last question, if it did.
-    answered: Option<Instant>,
+    answered: Option<Answered>,
     /// When it last said that it votes.
     voted: Option<Instant>,
 }
@@ -65,7 +89,13 @@ pub(crate) struct Seen {
 
 impl ReplicaWatch {
     pub fn new(federation: Federation, lost_volumes: BTreeSet<u64>) -> Self {
-        Self { federation, lost_volumes, heard: Mutex::default(), health: Mutex::default() }
+        Self {
+            federation,
+            lost_volumes,
+            heard: Mutex::default(),
+            health: Mutex::default(),
+            wanted: watch::Sender::default(),
+        }
     }
 
     pub async fn run(&self) -> Infallible {
@@ -90,32 +120,52 @@ impl ReplicaWatch {
         while began.elapsed() < FIRST_ANSWERS_WITHIN
             && !self.federation.volume().replicas.iter().all(was_asked)
         {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Afterwards, only answers to questions that were put after this call count. A replica that has just hung has none.
+    pub async fn ask_afresh(&self) {
+        let since = Instant::now();
+        let is_stale = |it: &Answered| it.asked < since && it.holds();
+        let has_stale = || {
+            let has_one = self.heard.lock().values().flat_map(|it| &it.answered).any(is_stale);
+            has_one || self.health.lock().values().any(|(it, _)| is_stale(it))
+        };
+        self.wanted.send_replace(());
+        while has_stale() && since.elapsed() < FRESH_ANSWERS_WITHIN {
+            sleep(LOOK_EVERY).await;
+        }
+        self.heard.lock().values_mut().for_each(|it| _ = it.answered.take_if(|it| is_stale(it)));
+        self.health.lock().retain(|_, (it, _)| !is_stale(it));
     }
 
     async fn keep_asking(&self, cluster: &Cluster, replica: &ReplicaInfo) -> Infallible {
         let mut heard = self.heard.lock().entry(replica.key).or_default().clone();
         loop {
+            let (wanted, asked) = (self.wanted.subscribe(), Instant::now());
             let (live, now) = (cluster.is_live(replica).await, Instant::now());
-            (heard.was_asked, heard.answered) = (true, live.map(|_| now));
+            (heard.was_asked, heard.answered) = (true, live.map(|_| Answered { asked, at: now }));
             if live == Some(true) {
                 heard.voted = Some(now);
             }
             self.heard.lock().insert(replica.key, heard.clone());
-            tokio::time::sleep(ASK_EVERY).await;
+            rest(ASK_EVERY, wanted).await;
         }
     }
 
     async fn keep_counting(&self, cluster: &Cluster, replica: &ReplicaInfo) -> Infallible {
         // After an amendment the answers change within moments, and those who leave are waiting for them.
-        let mut pause = ASK_EVERY / 8;
+        let mut pause = LEAST_PAUSE;
         loop {
+            let (wanted, asked) = (self.wanted.subscribe(), Instant::now());
             match Health::of(cluster, replica).await {
-                Some(health) => self.health.lock().insert(replica.key, (Instant::now(), health)),
+                Some(health) => {
+                    self.health.lock().insert(replica.key, (Answered { asked, at: Instant::now() }, health))
+                }
                 None => self.health.lock().remove(&replica.key),
             };
-            tokio::time::sleep(pause).await;
+            rest(pause, wanted).await;
             pause = (pause * 2).min(ASK_EVERY);
         }
     }
@@ -144,7 +194,7 @@ impl ReplicaWatch {
     /// A part of what the replica with this key has just said of its health.
     fn fresh<T>(&self, key: &[u8; 32], part: impl FnOnce(&Health) -> T) -> Option<T> {
         let all = self.health.lock();
-        all.get(key).filter(|(at, _)| at.elapsed() < ANSWER_HOLDS_FOR).map(|(_, health)| part(health))
+        all.get(key).filter(|(it, _)| it.holds()).map(|(_, health)| part(health))
     }
 
     /// How many replicas may be missing while the log still grows.
@@ -156,13 +206,19 @@ impl ReplicaWatch {
         let see = |card: &Replica| {
             let Heard { since, answered, voted, .. } =
                 self.heard.lock().get(&card.key).cloned().unwrap_or_default();
-            let reachable = answered.is_some_and(|at| at.elapsed() < ANSWER_HOLDS_FOR);
+            let reachable = answered.is_some_and(|it| it.holds());
             let idle = voted.unwrap_or(since).elapsed();
-            let voting = reachable && voted == answered;
+            let voting = reachable && voted == answered.map(|it| it.at);
             let unlinked = self.fresh(&card.key, |health| health.unlinked.clone());
             let awaited = self.fresh(&card.key, |health| health.awaited.clone()).unwrap_or_default();
             Seen { card: card.clone(), reachable, voting, idle, awaited, unlinked }
         };
         self.federation.volume().replicas.iter().map(see).collect()
     }
+}
+
+/// The pause between two questions, which a caller can shorten.
+async fn rest(pause: Duration, mut wanted: watch::Receiver<()>) {
+    sleep(LEAST_PAUSE).await;
+    let _ = timeout(pause.saturating_sub(LEAST_PAUSE), wanted.changed()).await;
 }

@@ -184,6 +184,11 @@ impl Machine {
         fs::read_to_string(self.file(&format!("{role}.log"))).unwrap().lines().last().unwrap().into()
     }
 
+    /// Sends a node the signal with this name.
+    pub async fn signal(&self, role: &str, signal: &str) {
+        self.run(&format!("kill -{signal} {}", self.nodes[role].id().unwrap())).await;
+    }
+
     /// `kill -9`. The node must have lived until now.
     pub async fn kill(&mut self, role: &str) {
         let mut node = self.nodes.remove(role).unwrap();

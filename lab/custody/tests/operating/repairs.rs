@@ -159,6 +159,27 @@ async fn a_replica_that_is_down_is_named_and_keeps_the_other_operators_in_place(
     founders.alice().retry("may-restart").await;
 }
 
+/// Bug 519. Each question comes at once, and is put only once.
+#[tokio::test]
+async fn nobody_may_leave_beside_a_replica_that_has_just_hung_or_a_signer_that_has_just_stopped() {
+    let founders = Founders::found_without_money().await;
+    let (alice, dave) = (founders.alice(), &founders.operators[DAVE].hot);
+    let is_refused = async |question: &str| {
+        let answer = alice.attempt(question).await;
+        assert!(!answer.status.success(), "{question}: {}", String::from_utf8_lossy(&answer.stdout));
+    };
+    for question in ["custody may-leave --briefly alice", "custody may-leave --briefly alice@"] {
+        alice.retry_script(question).await;
+        dave.signal("bulletin", "STOP").await;
+        is_refused(question).await;
+        dave.signal("bulletin", "CONT").await;
+    }
+    let question = "custody may-leave --briefly --signer-only alice";
+    alice.retry_script(question).await;
+    dave.run("custody cut stop --yes --not-restored --out dave.stop").await;
+    is_refused(question).await;
+}
+
 #[tokio::test]
 async fn a_cut_link_between_two_replicas_is_named_and_keeps_the_other_two_in_place() {
     let mut founders = Founders::found_without_money().await;
