@@ -8,8 +8,8 @@
 
 **Cause.** The audit asked only replicas.
 
-**Fix.** A live audit asks the members to confirm its last block. If too few do, it sets `members_silent`, says that it has not checked whether this is still the federation's log, and names a cut as a cause of missing coins. It cannot tell a cut from members that are down.
+**Fix.** A live audit asks the members to confirm its last block. If too few do, it sets `members_silent`, fails, and names a cut as a cause. Our first fix only printed a doubt and exited with 0, which scripts took for a pass. An audit of an export asks nobody, as before. It cannot tell a cut from members that are down.
 
 **Tests.** `an_audit_says_when_the_members_do_not_confirm_its_log`.
 
-**Cost.** One round of answers for each live audit, or 3 to 15 s if they do not come.
+**Cost.** One round of answers for each live audit, or 3 to 15 s if they do not come. While too few members run, only an export can pass.

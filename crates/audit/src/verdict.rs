@@ -80,7 +80,8 @@ impl Verdict {
                 .or_else(|| too_old(&report, known, scope));
             (reserves, blocks) = (Some(found), Some(compared));
         }
-        if let Some(reason) = reason.or_else(|| frozen_beyond_the_reserve(&report).filter(|_| report.ok)) {
+        let by_the_log = || frozen_beyond_the_reserve(&report).or_else(|| left_by_its_members(&report));
+        if let Some(reason) = reason.or_else(|| by_the_log().filter(|_| report.ok)) {
             (report.ok, report.failure) = (false, Some(Failure { position: report.position, reason }));
         }
         Ok(Self { report, reserves, blocks })
@@ -91,13 +92,6 @@ impl Verdict {
         let mut doubts = Vec::new();
         if self.report.may_be_old {
             doubts.push(format!("whether the log goes on after position {}", self.report.position));
-        }
-        if self.report.members_silent {
-            doubts.push(
-                "whether this is still the federation's log: too few members confirm it. They are down, or have left it by a \
-                 cut whose file is not beside the genesis file"
-                    .into(),
-            );
         }
         let (Some(Reserves { spent_since, .. }), Some(Blocks { not_compared, .. })) =
             (&self.reserves, &self.blocks)
@@ -199,6 +193,15 @@ fn frozen_beyond_the_reserve(Report { books, .. }: &Report) -> Option<String> {
     let (short, frozen) = (books.shortfall?.to_sat(), (books.frozen + books.frozen_held).to_sat());
     (short > 0 && frozen > 0).then(|| {
         format!("its coins fall {short} sat short of what it owes, since only a retired key can spend {frozen} sat of them")
+    })
+}
+
+/// A branch that a cut has dropped is sound in itself, and only the members' silence tells it from the live log.
+fn left_by_its_members(report: &Report) -> Option<String> {
+    report.members_silent.then(|| {
+        "it is sound so far, but may no longer be the federation's log: too few members confirm it. They are down, or have left \
+         it by a cut whose file is not beside the genesis file. While they are down, audit an export"
+            .into()
     })
 }
 

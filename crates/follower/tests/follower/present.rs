@@ -163,6 +163,9 @@ async fn an_audit_says_when_the_members_do_not_confirm_its_log() {
     site.make_key(&site.founder).await;
     let report = audit::live(&site.federation, None).await.unwrap();
     assert!(report.ok && report.members_silent);
+    let scope = audit::verdict::Scope { is_export: false, as_of: None, progress: None };
+    let verdict = audit::verdict::Verdict::reach(report, None, scope).await.unwrap().report;
+    assert!(!verdict.ok && verdict.failure.is_some_and(|it| it.reason.contains("left it by a cut")));
     let mut signer = site.follow(site.signer("signer")).await;
     tokio::spawn(async move { while signer.next().await.is_ok() {} });
     patiently(async { while audit::live(&site.federation, None).await.unwrap().members_silent {} }).await;
