@@ -173,3 +173,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 106 | [Readers try every source](106-readers-try-every-source.md) | The archive is read on a thread of its own, beside the replicas, and a node names what it lacks. | Yes |
 | 107 | [Sponsors that go on](107-sponsors-that-go-on.md) | A sponsor repeats its children, and goes by its own node while the log stands still. | Yes |
 | 109 | [Who can sign](109-who-can-sign.md) | Margins go by a roll call and by the links between signers, in one place for all readers. | Yes |
+| 112 | [Answers after the question](112-answers-after-the-question.md) | A signer counts for `may-leave` once it takes a block, a cut's file must fit an approval, and an unconfirmed live audit fails. | Yes |

@@ -279,13 +279,13 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 622 | [`account deposit --genesis --amount` showed another federation's fee](622-another-federations-deposit-fee.md) | fixed | One more call. |
 | 623 | [The example bridge kept a payable order waiting](623-the-bridge-kept-a-payable-order-waiting.md) | fixed | Two calls at each step for a waiting order. |
 | 624 | [A hanging archive that was put right was never read again](624-a-hung-archive-was-never-read-again.md) | fixed for a file that hangs | One more thread while a file is read, and one for each file that hangs. |
-| 625 | [A missing cut's file is blamed on the replicas, or on pruning](625-a-missing-cut-is-not-named.md) | open | The reader stops, and gives the wrong reason. |
+| 625 | [A missing cut's file is blamed on the replicas, or on pruning](625-a-missing-cut-is-not-named.md) | fixed | Nothing. |
 | 516 | [A machine that had missed a cut and the upgrade exited at every start](516-a-missed-cut-and-upgrade.md) | fixed | Nothing. |
 | 517 | [A signer that missed the upgrade's block cannot take a later cut](517-a-cut-beyond-a-missed-upgrade.md) | open | Nothing yet. |
 | 535 | [A damaged or hanging archive stopped nodes that did not need it](535-a-bad-archive-stopped-nodes.md) | fixed | While storage hangs, each segment costs half a second and a few idle threads. A replica finds its archive's files a second after its start. |
 | 536 | [One bad bit at each replica stopped all readers](536-rot-at-every-replica-stopped-readers.md) | fixed | More signature checks for one batch after a bad block. |
 | 537 | [After a cut, an audit with `--progress` called the log forked](537-a-cut-spoilt-an-audits-progress.md) | fixed | The file is twice as large. |
-| 538 | [Without a cut's file, an audit passed the dropped branch or reported a theft](538-an-audit-of-a-dropped-branch.md) | fixed | One round of answers for each live audit, or 3 to 15 s if they do not come. |
+| 538 | [Without a cut's file, an audit passed the dropped branch or reported a theft](538-an-audit-of-a-dropped-branch.md) | fixed | One round of answers for each live audit, or 3 to 15 s if they do not come. It fails while too few members run. |
 | 539 | [An audit waited without a word, and crashed under `head`](539-an-audit-waited-in-silence.md) | fixed | Nothing. |
 | 540 | [A node whose place was pruned blamed the replicas](540-a-pruned-place-was-not-named.md) | partly fixed | Nothing. |
 | 565 | [`may-leave` counted a dead signer, and the dashboard blamed the living](565-may-leave-counted-a-dead-signer.md) | fixed | A poll a second for each gateway. `may-leave` waits up to 2 s beside a signer that has just died. |
@@ -297,7 +297,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
 | 511 | [Unconfirmed segments were archived and pruned, and a restore could refuse the right cut](511-unconfirmed-segments-are-archived.md) | fixed | `log archive` replays the log from the newest bookmark, and fails while too few signers run, although it saves what it can. |
 | 518 | [A replica that is left on a dead branch can stop the log at the next restart](518-a-replica-on-a-dead-branch.md) | open | Nothing yet. |
-| 519 | [`may-leave` can say yes too soon, and a damaged cut file is misjudged](519-what-the-tester-of-the-archive-found.md) | partly fixed | Nothing. |
+| 519 | [`may-leave` can say yes too soon, and a damaged cut file is misjudged](519-what-the-tester-of-the-archive-found.md) | fixed | `may-leave` waits for a block, and up to 3.5 s beside a node that has just hung. `config check` reads all of the cuts' files. |
 | 520 | [Damage in a cut's file, or in an archive beside it, was handled wrongly](520-damage-in-a-cuts-file.md) | fixed | A cut's steps read up to two more segments. |
 | 521 | [A name's second address was never tried if the first was silent](521-a-silent-address-hid-the-next.md) | fixed | A slow link may open a second connection, which is dropped. |
 | 522 | [The guide's change of passphrase locked the replica and the sponsor out](522-a-new-passphrase-locked-other-nodes-out.md) | fixed | Nothing. |

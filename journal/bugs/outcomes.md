@@ -54,13 +54,13 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 221 | `503 overloaded` comes a little early | Open ([221](221-an-answered-request-counted-twice.md)) |
 | 234b | Counted dust under an aborted key is not marked `lost` | Open ([234](234-coins-burnt-at-an-aborted-key.md)) |
 | K7 | A gateway that has just started gives a `position` that goes back, in three views | Open |
-| 231 † | An audit passes or fails on unconfirmed blocks | Partly fixed: a live one says when the members do not confirm its log ([538](538-an-audit-of-a-dropped-branch.md)). Its exit status is the same |
+| 231 † | An audit passes or fails on unconfirmed blocks | Partly fixed: a live one fails when the members do not confirm its log ([538](538-an-audit-of-a-dropped-branch.md)). An export's does not ask them |
 | 62 | The trial of a release passes if a binary changes meanwhile | Open ([62](62-the-trial-of-a-release.md)) |
 | 108, K8 | Lists, balances and progress have no proof | Open ([108](108-a-part-of-a-list-passed-for-the-whole.md)). Another federation's balance is now refused ([477](477-another-federations-balance.md)) |
 | K10, L27 | A sweep that only miners lack is not announced again, and raises no alarm | Announcing is fixed ([552](552-a-lost-sweep-was-not-announced-again.md)): `so_is_a_sweep_that_is_not_stuck_since_an_earlier_one_has_yet_to_settle`. The alarm still waits |
-| L10 | An audit without a cut's file passes the dropped branch | It now says that the members do not confirm it ([538](538-an-audit-of-a-dropped-branch.md)): `an_audit_says_when_the_members_do_not_confirm_its_log`. It cannot tell a cut from members that are down |
+| L10 | An audit without a cut's file passes the dropped branch | Fixed: a live audit fails, since the members do not confirm it ([538](538-an-audit-of-a-dropped-branch.md)): `an_audit_says_when_the_members_do_not_confirm_its_log`. It cannot tell a cut from members that are down |
 | L20 | A stranger's late deposit fails the audit | Fixed while no bequest has failed ([438](438-a-late-deposit-fails-the-audit.md)): `a_late_fortune_is_no_shortfall_until_its_keys_holders_have_failed` |
-| L31 | At a founding, `status` misstates how many replicas it takes. The sponsor's configuration asks for Core 28, and the guide for 30 | Open. Core 28 to 30 are served better than they were ([491](491-a-small-child-kept-the-sponsor-out.md)) |
+| L31 | At a founding, `status` misstates how many replicas it takes. The sponsor's configuration asks for Core 28, and the guide for 30 | The first is open. The configuration now asks for 30. Core 28 to 30 are served better than they were ([491](491-a-small-child-kept-the-sponsor-out.md)) |
 
 ## Crashes, hangs and frozen funds
 
@@ -116,7 +116,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | Row | What | Outcome |
 |---|---|---|
 | 44 † | A signer's memory, restored twice, leaks its share | Open ([44](44-restored-memory.md)): `known_bug_44_copies_of_a_signer_reveal_nothing_on_a_link_that_outlives_the_restore` |
-| 280, L30 | A password can be printed, and a well-known phrase passes as a passphrase | Open ([280](280-a-password-in-an-error.md)). Of nine forms of a URL, a tester saw one leak: a malformed one, given as `--genesis` |
+| 280, L30 | A password can be printed, and a well-known phrase passes as a passphrase | The first is fixed ([280](280-a-password-in-an-error.md)): `no_log_line_holds_a_password`. L30 is open |
 | K24 † | Secrets stay in AVX2's registers, on the stack and in swap | Open |
 | K25 † | An encryption key opens every share ever dealt to it | Open |
 | 21, 83b | A lying gateway lifts the signed fee bound to a hundredth of the amount | Open ([21](21-a-lying-quote-lifts-the-bound.md)) |

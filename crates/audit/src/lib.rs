@@ -38,6 +38,8 @@ pub use self::{
 
 const NOT_PROGRESS: &str =
     "it is damaged, or is not the progress of an audit of this federation under this release";
+const SILENCE: &str = "the bulletin does not answer, or its log stands still. If the log has been cut, put the cut's file \
+                       beside the genesis file";
 /// How long a live audit waits for the members to settle one more block. It outlasts their restart.
 const SETTLEMENT_PATIENCE: Duration = Duration::from_secs(60);
 
@@ -238,9 +240,11 @@ fn read_live(
     let mut waiting: Option<(Height, Instant)> = None;
     loop {
         let Ok(first) = Handle::current().block_on(patiently(reader.next())) else {
-            reader.check_file()?;
-            *may_be_old = Handle::current().block_on(federation.ends_at(auditor.state().position()));
-            return if *may_be_old { Ok(()) } else { Err(Error::Unreachable.into()) };
+            let fault = reader.check_file().err();
+            *may_be_old =
+                fault.is_none() && Handle::current().block_on(federation.ends_at(auditor.state().position()));
+            let why = federation.or_a_missed_cut(fault.unwrap_or_else(|| Error::Lacks(SILENCE.into())));
+            return if *may_be_old { Ok(()) } else { Err(Handle::current().block_on(why).into()) };
         };
         let (mut run, mut next) = (Run::default(), Some(first));
         while let Some(Ok(block)) = next.take_if(|next| next.is_ok()) {

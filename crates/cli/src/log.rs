@@ -86,8 +86,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Export { common, out, until } => export(common, &out, until.map(Position)).await,
         Command::Archive { common: Common { genesis, format }, from, signer_data } => {
-            let saved =
-                Federation::load(genesis)?.archive_to_the_present(from, signer_data.as_deref()).await?;
+            let saved = Federation::load(genesis)?
+                .with_cut_files()?
+                .archive_to_the_present(from, signer_data.as_deref())
+                .await?;
             let which = if from > 0 { format!(" from volume {from} on") } else { String::new() };
             let lines: String = saved.iter().map(|file| format!("Saved {}.\n", file.display())).collect();
             format.print_as(
@@ -122,7 +124,7 @@ async fn export(
     out: &Path,
     until: Option<Position>,
 ) -> anyhow::Result<()> {
-    let federation = Federation::load(genesis)?;
+    let federation = Federation::load(genesis)?.with_cut_files()?;
     let exported @ Exported { position, growing, .. } = federation.export(until, out).await?;
     let confirmed_to = federation.confirmed_in(&exported).await;
     let (id, bytes, out) = (federation.genesis.id, out.metadata()?.len(), out.to_string_lossy());

@@ -34,7 +34,7 @@ pub enum Error {
     )]
     Unproven { reached: usize, needed: usize },
     #[error(
-        "wrong genesis file: its id is {0}, and the replicas that it names serve another federation. Or they have pruned its start, and it needs a bookmark or the archive beside it"
+        "wrong genesis file: its id is {0}, and the replicas that it names serve another federation. Or they have pruned its start, and it needs a bookmark or the archive beside it, and the file of any cut"
     )]
     Foreign(Digest),
     #[error(

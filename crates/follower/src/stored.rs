@@ -30,6 +30,14 @@ impl Federation {
         self.in_a_cut(volume, 1).filter(|part| part.path == path).unwrap_or_else(|| Part::whole(path))
     }
 
+    /// The archive's file, unless it is known to end elsewhere than its volume. A first replay has yet to find that end.
+    fn spare_for(&self, volume: &Volume) -> Option<Part> {
+        match self.ordered_end(volume) {
+            Some(_) => self.fitting_archive_file(volume).map(|(_, part)| part),
+            None => Some(Part::whole(self.archive_path(volume))),
+        }
+    }
+
     /// The file that has the volume's blocks after this position, and those blocks. The hash there is checked, unless it is `None` or
     /// the base's. The iterator blocks, and must not be used after an error.
     pub(crate) fn read_stored(
@@ -45,8 +53,7 @@ impl Federation {
             None => Ok(block),
         };
         let (federation, own, first) = (self.clone(), volume.clone(), part.path.clone());
-        let spare =
-            move || federation.fitting_archive_file(&own).map(|it| it.1).filter(|it| it.path != first);
+        let spare = move || federation.spare_for(&own).filter(|it| it.path != first);
         let (path, blocks) = (
             part.path.clone(),
             blocks_with_a_spare(self.cluster_of(volume), part, spare, height.saturating_add(1)),

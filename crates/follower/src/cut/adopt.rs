@@ -13,14 +13,12 @@ use std::{
 };
 
 use federation::{Key, Position, RULES, State, rules::OtherRules};
-use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use super::{evidence, file::CutFile};
 use crate::{
     Doubt, Error, Federation, Progress,
     anchor::Anchor,
-    census::Health,
     files::{blocking, make_durable, stamp},
     records::{Records, names},
     snapshots::{Snapshot, Store},
@@ -235,10 +233,8 @@ fn rules_to_go_back_to(federation: &Federation, progress: &Progress) -> Option<O
 pub(crate) async fn listen_for_cuts(federation: Federation, progress: Progress) -> Infallible {
     loop {
         sleep(ASK_EVERY).await;
-        let (cluster, term) = (federation.cluster(), federation.term());
-        let asked = cluster.replicas.iter().filter(|_| !progress.is_caught_up() || !progress.is_live());
-        let answers = join_all(asked.map(|replica| Health::of(&cluster, replica))).await;
-        let doubt = answers.iter().flatten().any(|it| it.term > term).then_some(Doubt::NoCutFile(term + 1));
+        let is_well = progress.is_caught_up() && progress.is_live();
+        let doubt = if is_well { None } else { federation.missed_cut().await.map(Doubt::NoCutFile) };
         if std::mem::replace(&mut progress.0.known.lock().missed_cut, doubt).is_none() {
             doubt.iter().for_each(|doubt| tracing::error!("{doubt}"));
         }
@@ -256,7 +252,7 @@ pub(super) fn has_note(federation: &Federation, data_dir: &Path) -> Result<bool,
 }
 
 /// The federation with the cuts that this node has finished taking. It fails unless the file of each that it has begun is there.
-fn with_finished_cuts(federation: &Federation, data_dir: &Path) -> Result<Federation, Error> {
+pub(super) fn with_finished_cuts(federation: &Federation, data_dir: &Path) -> Result<Federation, Error> {
     let mut federation = federation.clone();
     federation.cuts.clear();
     while has_note(&federation, data_dir)? {

@@ -63,6 +63,21 @@ impl CutFile {
         &self.signed.cut
     }
 
+    /// Whether any approval fits the cut. It takes no state and proves no right to cut, but one bad bit in the cut fails it.
+    pub(crate) fn is_intact(&self, federation: &Digest) -> bool {
+        let id = self.cut().id(federation);
+        self.signed.approvals.iter().any(|it| it.custodian.signed_as_custodian(&id, &it.signature))
+    }
+
+    /// Fails unless every stop and approval is signed by the key that it names.
+    pub(crate) fn check_signatures(&self, federation: &Digest) -> Result<(), Error> {
+        let (SignedCut { stops, approvals, .. }, id) = (&self.signed, self.cut().id(federation));
+        let is_sound = stops.iter().all(|stop| stop.is_signed(federation))
+            && approvals.iter().all(|it| it.custodian.signed_as_custodian(&id, &it.signature));
+        let damaged = || Error::file(&self.path, "a stop or an approval in it is damaged; copy it again");
+        is_sound.then_some(()).ok_or_else(damaged)
+    }
+
     /// The last block that the cut keeps.
     pub fn last_kept(&self) -> Anchor {
         Anchor { position: self.cut().position, hash: self.cut().hash.0 }

@@ -12,7 +12,7 @@ use federation::{Position, State, Volume};
 
 use super::{
     file::CutFile,
-    make::{assemble, check_blocks, ends_its_volume, read, verify},
+    make::{assemble, check_blocks, ends_its_volume, verify},
     refusal,
 };
 use crate::{Error, Federation, drafts::Drafts};
@@ -32,7 +32,9 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     };
     let place = federation.cut_path(file.cut().term + 1);
     let drafts = Drafts::beside(&place)?.alone()?;
-    if read(&place).is_ok_and(|there| there.cut != *file.cut()) {
+    let there = CutFile::open(&place).ok();
+    let intact = there.as_ref().filter(|there| there.is_intact(&federation.genesis.id));
+    if intact.is_some_and(|there| there.cut() != file.cut()) {
         return Err(Error::file(
             place,
             "it holds another cut. A node that has taken that one cannot take this",
@@ -44,10 +46,9 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
         federation.save_bookmark(&parent)?;
     }
     state.volumes().for_each(|volume| supposed.learn(volume));
-    let there = CutFile::open(&place).ok();
     let (parts, leaves_some_out) = merge(&supposed, &file, there.as_ref());
     let whole = assemble(&file.signed, &parts, &drafts).map_err(|error| Error::file(&place, error))?;
-    if leaves_some_out || there.is_none() && place.exists() {
+    if leaves_some_out || intact.is_none() && place.exists() {
         copy_aside(&place, &drafts).map_err(|error| Error::file(&place, error))?;
     }
     drafts.publish(&whole).map(|()| place)
@@ -63,9 +64,7 @@ fn verify_by_a_later_bookmark(supposed: &Federation, file: &CutFile) -> Result<O
         return Ok(None);
     };
     file.signed.check_approvals(state.id(), &active.committee).map_err(|bad| refusal(file, bad))?;
-    if !file.signed.stops.iter().all(|stop| stop.is_signed(state.id())) {
-        return Err(Error::file(&file.path, "a stop in it is damaged; copy it again"));
-    }
+    file.check_signatures(state.id())?;
     check_blocks(supposed, file, &state).map(|()| Some(state))
 }
 

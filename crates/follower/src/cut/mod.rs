@@ -7,9 +7,10 @@
 //! freeze ─► stops and approvals ─► write ─► install ─► each node checks it, drops its other branch, and starts anew
 //! ```
 //!
-//! All that is here blocks, and needs no replica.
+//! All that is not `async` here blocks, and needs no replica.
 
 pub mod adopt;
+mod check;
 pub(crate) mod evidence;
 pub mod file;
 mod install;
@@ -23,17 +24,22 @@ use bulletin::{Block, Hash};
 use federation::{
     Digest, Entry, Event, Position, State, Term, Timestamp, Volume, cut::BadCut, succession::Succession,
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use self::file::CutFile;
 pub(crate) use self::make::export;
 pub use self::{
+    check::check_installed,
     evidence::{check_keeps, check_memory, check_reaches},
     file::read_exported,
     install::install,
     make::{fill, is_ancestor, last_lacking, parent, read, reseal, state_at, verify, write},
     stop::{freeze, stop_in},
 };
-use crate::{Error, Federation, anchor::Anchor};
+use crate::{Doubt, Error, Federation, anchor::Anchor, census::Health};
+
+/// In how many of the newest volumes the replicas are asked for their term.
+const VOLUMES_ASKED: usize = 3;
 
 /// The file of the cut that begins this term has come, and has passed its check.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -60,6 +66,30 @@ impl Federation {
         Term(self.cuts.len() as u64)
     }
 
+    /// The term of the next cut, if a replica says that it has taken one. That may be a lie, so it only goes to the operator.
+    pub async fn missed_cut(&self) -> Option<Term> {
+        // The replicas disown the volumes that the cut has dropped, and answer only in an earlier one.
+        let clusters =
+            Vec::from_iter(self.volumes().iter().rev().take(VOLUMES_ASKED).map(|it| self.cluster_of(it)));
+        let mut answers = FuturesUnordered::new();
+        for cluster in &clusters {
+            answers.extend(cluster.replicas.iter().map(|replica| Health::of(cluster, replica)));
+        }
+        while let Some(answer) = answers.next().await {
+            if answer.is_some_and(|it| it.term > self.term()) {
+                return Some(self.term() + 1);
+            }
+        }
+        None
+    }
+
+    /// Why a reader gets no further: a [missed cut](Self::missed_cut), or else this. A fork is never hidden.
+    pub async fn or_a_missed_cut(&self, error: Error) -> Error {
+        let missed = if matches!(error, Error::Fork(_)) { None } else { self.missed_cut().await };
+        let Some(term) = missed else { return error };
+        Error::Lacks(format!("{}. If there was no cut, {error}", Doubt::NoCutFile(term)))
+    }
+
     /// Where the file of the cut that begins this term belongs.
     pub fn cut_path(&self, term: Term) -> PathBuf {
         self.beside_genesis(&format!("cut-{term}"))
@@ -68,6 +98,10 @@ impl Federation {
     fn next_cut_file(&self) -> Result<Option<Arc<CutFile>>, Error> {
         let path = self.cut_path(self.term() + 1);
         match path.exists().then(|| CutFile::open(&path)).transpose()? {
+            Some(file) if !file.is_intact(&self.genesis.id) => Err(Error::file(
+                path,
+                "it is damaged, a draft, or of another federation; install a sound copy",
+            )),
             Some(file) if file.cut().term != self.term() => {
                 Err(Error::file(path, format!("its name should be cut-{}", file.cut().term + 1)))
             }

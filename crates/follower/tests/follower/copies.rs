@@ -241,6 +241,76 @@ async fn a_cut_lacks_the_blocks_of_an_archives_file_that_is_empty_or_cut_short()
     }
 }
 
+/// Bug 519. The damage is in a volume whose end only a replay shows.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_node_reads_from_the_archive_what_has_rotted_in_a_cuts_file() {
+    let (site, full, thin) = with_a_full_and_a_thin_cut().await;
+    let mut bytes = fs::read(&full).unwrap();
+    let in_volume_0 = (bytes.len() - thin.metadata().unwrap().len() as usize) / 2;
+    bytes[in_volume_0] ^= 1;
+    fs::write(site.path("cut-1"), bytes).unwrap();
+    let mut node = patiently(Follower::start(&site.afresh(), site.node("emptied"))).await.unwrap();
+    until(&mut node, |it| it.state.term() == Term(1)).await.unwrap();
+    assert!(names_the_cuts_file(cut::check_installed(&site.afresh(), &site.path("emptied"))));
+    fs::remove_dir_all(site.path("archive")).unwrap();
+    assert!(names_the_cuts_file(cut::check_installed(&site.afresh(), &site.path("emptied"))));
+}
+
+fn names_the_cuts_file<T>(outcome: Result<T, Error>) -> bool {
+    outcome.is_err_and(|error| error.to_string().contains("cut-1"))
+}
+
+/// Bug 519. The bits are in the cut's position, its hash and its time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_whose_head_is_damaged_is_called_that_and_gives_way_to_the_right_file() {
+    let (site, running, _) = with_volumes(0).await;
+    site.record("signer", site.fill().await).await;
+    let (file, last_kept) = site.write_cut_with("signer", |_| ());
+    site.stop_replica(&running).await;
+    let sound = fs::read(&file).unwrap();
+    let hash = sound.windows(32).position(|it| it == last_kept.hash).unwrap();
+    for at in [hash - 1, hash, hash + 31, hash + 32] {
+        let damaged = [&sound[..at], &[sound[at] ^ 2], &sound[at + 1..]].concat();
+        fs::write(site.path("cut-1"), damaged).unwrap();
+        let name = format!("new-{at}");
+        let mut node = patiently(Follower::start(&site.afresh(), site.node(&name))).await.unwrap();
+        assert!(names_the_cuts_file(Follower::start(&site.afresh(), unconfirmed()).await), "at byte {at}");
+
+        cut::install(&site.afresh(), &file).unwrap();
+        assert!(matches!(until(&mut node, |_| false).await, Err(Error::Cut(_))));
+        drop(node);
+        let mut node = patiently(Follower::start(&site.afresh(), site.node(&name))).await.unwrap();
+        until(&mut node, |it| it.state.term() == Term(1)).await.unwrap();
+        assert_eq!(cut::check_installed(&site.afresh(), &site.path(&name)).unwrap(), Term(1));
+    }
+}
+
+/// Bug 625. The cut drops the end of volume 0, and the same replica takes it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_that_lacks_a_cuts_file_is_told_so() {
+    let (site, running, _) = with_volumes(0).await;
+    site.record("signer", site.fill().await).await;
+    let (file, last_kept) = site.write_cut_with("signer", |_| ());
+    let (unaware, auditor, end) = (site.afresh(), site.afresh(), site.amend(|_| ()).await);
+    let progress = site.path("progress");
+    assert!(audit::live(&auditor, Some(&progress)).await.unwrap().position >= end.position());
+    site.stop_replica(&running).await;
+    cut::install(&site.afresh(), &file).unwrap();
+    let mut signer = site.follow(site.signer("signer")).await;
+    tokio::spawn(async move { while signer.next().await.is_ok() {} });
+    site.start_replica();
+    site.state_at(last_kept.position + 5).await;
+
+    let mut reader = follower::Reader::after(&unaware, &end, end.volume().parent.0);
+    let (lack, words) = (unaware.lack(), "get the file cut-1");
+    tokio::select! {
+        block = reader.next() => panic!("{:?}", block.map(|it| it.height)),
+        () = eventually(|| lack.borrow().contains(words)) => {}
+    }
+    let refusal = audit::live(&auditor, Some(&progress)).await.map(drop).unwrap_err().to_string();
+    assert!(refusal.contains(words), "{refusal}");
+}
+
 /// Bug 511. Nothing leads to the cut any more, and only a later bookmark vouches for it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_start_without_a_cuts_file_keeps_no_node_from_taking_it() {

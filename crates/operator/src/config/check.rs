@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bulletin::Sighting;
 use client::words::names;
-use federation::{Committee, Height, Key, Position};
+use federation::{Committee, Height, Key, Position, Term};
 use follower::Federation;
 use futures::future::join_all;
 use keys::{KeyFile, ReplicaKey, SignerKeys, SponsorKey};
@@ -38,7 +38,7 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             if let Ok(keys) = &keys {
                 federation.borrow_snapshots(&resolve(file, &config.data_dir), keys.identity.public().into());
             }
-            checker.genesis(&federation)?;
+            checker.genesis(&federation, &config.data_dir)?;
             let keys = keys.map_err(|error| checker.checks.require("key_file", Err(error)));
             let ports = [("listen", config.listen), ("metrics", config.metrics)];
             checker.folder_and_ports(&config.data_dir, &federation, &ports);
@@ -53,7 +53,7 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             let config: replica::Config = load(file)?;
             let mut federation = checker.load(&config.follower)?;
             federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
-            checker.genesis(&federation)?;
+            checker.genesis(&federation, &config.data_dir)?;
             let key = checker.unlock(&config.key_file, &config.passphrase_file);
             let key = key.map_err(|error| checker.checks.require("key_file", Err(error)));
             let ports = [
@@ -71,7 +71,7 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             let config: gateway::Config = load(file)?;
             let mut federation = checker.load(&config.follower)?;
             federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
-            checker.genesis(&federation)?;
+            checker.genesis(&federation, &config.data_dir)?;
             checker.folder_and_ports(&config.data_dir, &federation, &[("listen", config.listen)]);
             checker.bulletin(&federation).await?;
         }
@@ -79,7 +79,7 @@ pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Che
             let config: sponsor::process::Config = load(file)?;
             let mut federation = checker.load(&config.follower)?;
             federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
-            checker.genesis(&federation)?;
+            checker.genesis(&federation, &config.data_dir)?;
             let key: Result<SponsorKey> = checker.unlock(&config.key_file, &config.passphrase_file);
             let address = key.and_then(|key| {
                 let (key, network) = (sponsor::HotKey::new(&key.0), federation.genesis.charter.network);
@@ -109,10 +109,18 @@ impl Checker<'_> {
         Ok(federation)
     }
 
-    fn genesis(&mut self, federation: &Federation) -> Result<()> {
+    fn genesis(&mut self, federation: &Federation, data_dir: &Path) -> Result<()> {
         let opened = federation.opening_state().and_then(|state| federation.learn_from_bookmark(&state));
         let opened = opened.map(|()| format!("federation {}", federation.genesis.id));
+        let is_open = opened.is_ok();
         self.checks.require("follower.genesis", under_these_rules(opened.map_err(Into::into))?);
+        if is_open {
+            let cuts = follower::cut::check_installed(federation, &resolve(self.file, data_dir));
+            match under_these_rules(cuts.map_err(Into::into))? {
+                Ok(Term(0)) => {}
+                cuts => self.checks.require("cuts", cuts.map(|last| format!("the files up to cut-{last}"))),
+            }
+        }
         Ok(())
     }
 
@@ -177,6 +185,14 @@ impl Checker<'_> {
         }
         if !down.is_empty() {
             self.checks.advise("replicas", Err(anyhow!("cannot reach {}", names(&down))));
+        }
+        // A lying replica could say this too, so it fails the check only where nothing shows a growing log.
+        if let Some(term) = federation.missed_cut().await {
+            let missed = Err(anyhow!(follower::Doubt::NoCutFile(term)));
+            match position {
+                Some(Ok(_)) => self.checks.advise("cuts", missed),
+                _ => self.checks.require("cuts", missed),
+            }
         }
         let Some(position) = position else { return Ok(false) };
         let is_up = position.is_ok();

@@ -195,6 +195,24 @@ async fn custodians_go_on_once_more_than_f_replicas_are_lost() {
     assert_refuses_a_forgery(&founders.operators[gatherer].hot).await;
     founders.assert_all_is_well_after(1).await;
     assert_audits_the_archive(founders.alice()).await;
+    assert_checks_the_cuts_file(founders.alice()).await;
+}
+
+/// Bug 519. The file is damaged in the cut, in its blocks or at its end, or is missing.
+async fn assert_checks_the_cuts_file(machine: &Machine) {
+    let (check, place) = ("custody config check signer signer.toml", machine.file("cut-1"));
+    let sound = fs::read(&place).unwrap();
+    let flipped = |at: usize| [&sound[..at], &[sound[at] ^ 1], &sound[at + 1..]].concat();
+    for damaged in
+        [Some(flipped(40)), Some(flipped(sound.len() / 2)), Some(sound[..sound.len() - 1].into()), None]
+    {
+        // The running nodes keep the file that they have opened.
+        fs::remove_file(&place).unwrap();
+        damaged.into_iter().for_each(|bytes| fs::write(&place, bytes).unwrap());
+        machine.assert_fails(check, "cut-1").await;
+        machine.step("cut-install").await;
+    }
+    assert!(machine.run(check).await.contains("the files up to cut-1"));
 }
 
 /// The archive leaves volume 0 to the cut's file, and will begin with volume 1.
