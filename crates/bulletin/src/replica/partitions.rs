@@ -10,9 +10,17 @@ use service::disk;
 
 use super::node::Node;
 
+/// The partition with the engine's [journal](super::journal).
+pub(super) const VOTES: &str = "votes";
+
 /// The name under which the engine stores something of this volume.
 pub(super) fn partition(node: &Node, name: &str) -> String {
     format!("{}-{name}", node.number)
+}
+
+/// Whether an engine has ever voted in this volume from this data folder.
+pub(super) fn has_votes(data_dir: &Path, number: u64) -> io::Result<bool> {
+    data_dir.join("engine").join(format!("{number}-{VOTES}")).try_exists()
 }
 
 /// What a failure leaves behind goes with the next volume.

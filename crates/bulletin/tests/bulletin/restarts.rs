@@ -222,21 +222,36 @@ async fn a_late_member_is_awaited_beside_a_dead_replica() {
     assert_goes_on_from(&before, &net.cluster, &members).await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
-    let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
+/// Every disk but replica 0's goes back. That one is killed as soon as its engine has served the last confirmed block.
+/// The last writes to its folders with these prefixes have not happened.
+async fn only_the_last_replica_keeps_its_disk(lagging: &[&str]) {
+    let (mut net, route) = (Testnet::new(4), relay::Route::new(0));
+    net.route_clients_of(0, &route);
+    let (mut net, mut members, gateway) = found_with_members(net).await;
     // A backup with a certificate whose block only replica 0 has would make them wait by luck.
     make_a_keeper(&net, 3, 0).await;
     (1..4).for_each(|index| back_up(&net, index));
     net.resume(0);
-    let before = members.confirm_an_entry(&gateway, &net.cluster).await;
+    make_a_keeper(&net, 0, 1).await;
+    back_up(&net, 0);
+    // What it read from the others would be in its memory only.
+    route.cut(true);
+    let before = members.confirm_an_entry(&gateway, &without(&net.cluster, 1)).await;
     members.stop_all();
     drop(gateway);
-    // Blocks after the entry were confirmed too, perhaps without replica 0. Every other copy is about to be destroyed.
-    let index = net.setups[0].config.log_folder(0).join("index");
-    let has_all = || fs::metadata(&index).unwrap().len() / 8 >= members.highest_shown();
-    until("replica 0 to archive all that was confirmed", has_all).await;
+    // Blocks after the entry were confirmed too.
+    eventually("replica 0 to serve all that was confirmed", async {
+        while net.cluster.height_of(&net.cluster.replicas[0]).await < Some(members.highest_shown()) {}
+    })
+    .await;
     net.kill_all();
+    route.hang_up();
+    route.cut(false);
+    for prefix in lagging {
+        let script = r#"rm -r "$1/$3"*; cp -r "$2/$3"* "$(dirname "$1/$3")""#;
+        let arguments = [net.data_dir(0), &net.path("backup-0"), prefix.as_ref()];
+        assert!(Command::new("sh").args(["-ec", script, "sh"]).args(arguments).status().unwrap().success());
+    }
     (1..4).for_each(|index| roll_back(&net, index));
     // An image may even hold the waiver of an earlier day.
     (1..4).for_each(|index| fs::write(net.setups[index].config.waiver_file(), "b0").unwrap());
@@ -247,6 +262,22 @@ async fn old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
     assert_the_others_wait_for_replica_0(&net).await;
     net.start(0);
     assert_goes_on_from(&before, &net.cluster, &members).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_wait_for_the_last_replica_if_the_members_come_from_images() {
+    only_the_last_replica_keeps_its_disk(&[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_go_on_from_blocks_that_only_the_last_replicas_engine_holds() {
+    only_the_last_replica_keeps_its_disk(&["log"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn old_disks_go_on_from_blocks_that_only_the_last_replicas_journal_proves() {
+    let store = ["engine/0-blocks", "engine/0-certificates", "engine/0-marshal-application"];
+    only_the_last_replica_keeps_its_disk(&[&["log"], &store[..]].concat()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
