@@ -35,7 +35,9 @@ pub use block::{Block, Hash, MAX_ENTRY_BYTES, Record};
 pub use chain::{Fork, Verified};
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
 pub use reader::{AtFork, Progress, Reader, block_at};
-pub use replica::{Config, Leaders, Limits, Local, Preset, Replica, ReplicaError, Status, Timing, Volume};
+pub use replica::{
+    Config, Leaders, Limits, Local, OwnLog, Preset, Replica, ReplicaError, Status, Timing, Volume,
+};
 pub use resupply::{Certified, Offered};
 pub use survey::Sighting;
 pub use voter::Voter;

@@ -2,15 +2,19 @@
 
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
-use bulletin::{AtFork, Block, Fork, Hash, Record};
+use bulletin::{AtFork, Block, Fork, Hash, OwnLog, Record};
 use federation::{Position, State, Volume};
 use tokio::{
     runtime::Handle,
     sync::watch,
     task::{JoinSet, yield_now},
+    time::sleep,
 };
 
 use crate::{Error, Federation, filed::Filed, lack::keep_telling, snapshots::Snapshot};
+
+/// How long a reader waits after a replica has led it off its [own log](Reader::beside).
+const ASTRAY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Reads one volume at a time. It cannot tell where one ends, so its caller must say after each block, with
 /// [`Self::turn_to`], which volume its state is in.
@@ -33,6 +37,7 @@ pub struct Reader {
     telling: JoinSet<Infallible>,
     sight: watch::Sender<Sight>,
     manner: Manner,
+    own_log: Option<OwnLog>,
     runtime: Handle,
 }
 
@@ -141,8 +146,14 @@ impl Reader {
             source: Source::File,
             sight,
             manner,
+            own_log: None,
             runtime,
         }
+    }
+
+    /// Makes it take this log's side at a fork, whichever replica answers first.
+    pub(crate) fn beside(self, own_log: Option<OwnLog>) -> Self {
+        Self { own_log, ..self }
     }
 
     /// A second reader like this one.
@@ -226,6 +237,10 @@ impl Reader {
                 more = self.file.has_more(), if self.source == Source::Replicas => more?,
                 record = self.blocks.next_record() => {
                     let record = record.map_err(|fork| Fork { height: self.volume.base.0 + fork.height, ..fork })?;
+                    if self.own_log.as_ref().is_some_and(|own| own.has_a_rival_of(self.volume.number, &record)) {
+                        self.try_another_replica().await;
+                        continue;
+                    }
                     self.source = if record.certified().is_some() { Source::Replicas } else { Source::ReplicasAlone };
                     return Ok((record.to_block(), Some(record)));
                 }
@@ -233,6 +248,15 @@ impl Reader {
             self.source = Source::File;
             yield_now().await;
         }
+    }
+
+    /// Any of them may be the only one in reach that has the right branch.
+    fn try_another_replica(&mut self) -> impl Future<Output = ()> + use<> {
+        tracing::warn!(after = %self.position, "a replica has another block than this one's own log; trying others");
+        let sources = self.federation.cluster_of(&self.volume);
+        self.open_replicas(Some(rand::random::<usize>() % (sources.replicas.len() + sources.mirrors.len())));
+        let _inside = self.runtime.enter();
+        sleep(ASTRAY_PAUSE)
     }
 
     /// Fails if this volume has a file that gives no more. It is for a caller that has waited in vain for the next block.

@@ -24,7 +24,7 @@ use std::{
 };
 
 pub use bulletin::{Limits, Preset};
-use bulletin::{Replica, ReplicaError, Status};
+use bulletin::{OwnLog, Replica, ReplicaError, Status};
 use federation::{Position, RULES, State};
 use follower::{
     Federation, Follower, Moved, Options,
@@ -184,7 +184,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     if !is_listed(&federation, &public_key) {
         tracing::warn!("the newest known volume does not list this replica's key: it runs as a spare");
     }
-    let status = replica.status();
+    let (status, own_log) = (replica.status(), replica.own_log());
     stock.status.get_or_init(|| status.clone());
     let (inventory, described, folder) =
         (stock.inventory.clone(), federation.clone(), data.path().to_owned());
@@ -222,7 +222,7 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     };
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
-        Err(error) = follow(&federation, &data, states, does_its_part, &probes) => Err(error.into()),
+        Err(error) = follow(&federation, &data, own_log, states, does_its_part, &probes) => Err(error.into()),
         Err(error) = volumes::keep_current(&federation, data.path(), &from_files, &stock.inventory, kept) => Err(error.into()),
         never = explain_the_wait(&status, uncopied, &probes) => match never {},
         never = copies::keep_excusing(&federation, &public_key, &stock, &excused) => match never {},
@@ -268,11 +268,13 @@ async fn explain_the_wait(status: &Status, uncopied: impl Fn() -> Vec<u64>, prob
 async fn follow(
     federation: &Federation,
     data: &DataDir,
+    own_log: OwnLog,
     states: watch::Sender<Option<Arc<State>>>,
     does_its_part: impl Fn() -> bool,
     probes: &Probes,
 ) -> Result<Infallible, follower::Error> {
-    let options = Options { data_dir: Some(data.path().into()), is_replica: true, ..Options::default() };
+    let (data_dir, own_log) = (Some(data.path().into()), Some(own_log));
+    let options = Options { data_dir, is_replica: true, own_log, ..Options::default() };
     let mut follower = Follower::start(federation, options).await?;
     let progress = follower.progress();
     loop {

@@ -2,14 +2,16 @@
 //!
 //! Each test checks that the fork has really come about, and that no gateway is shown a block of the other branch.
 
-use bulletin::{Block, Cluster, Reader};
-use follower::Doubt;
+use std::sync::Arc;
+
+use bulletin::{AdmitAll, Block, Cluster, MAX_ENTRY_BYTES, Reader, Replica, ReplicaKey, Writer};
+use follower::{Doubt, Follower, Options};
 
 use crate::{
     load::{eventually, until, until_all_vote, until_it_awaits, until_voting, waive},
     members::{EVERYONE, Members},
     restarts::{append, assert_goes_on_from, found, make_a_keeper, roll_back, wipe, without},
-    testnet::{NOWHERE, Testnet, relay::Route},
+    testnet::{NOWHERE, Setup, Testnet, relay::Route},
 };
 
 /// Grows `cluster`'s log beyond `before`, which it must not extend. A bare reader of the old history halts on it.
@@ -242,4 +244,36 @@ async fn two_replicas_that_run_twice_get_only_one_branch_confirmed() {
     until("a replica to see the fork", || net.log(2).contains("on another branch")).await;
     assert!(members.confirm_an_entry(&astray, &first).await.starts_with(&before));
     members.assert_one_history();
+}
+
+/// Replica 0 restarts. Its follower hears replica 1 first, which is on a dead branch.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replicas_follower_takes_the_branch_of_its_own_log() {
+    let (mut net, mut dead) = (Testnet::new(4), Testnet::new(4));
+    let members = Members::of(&mut net);
+    net.ignores_the_members = true;
+    dead.set_namespace(net.cluster.namespace);
+    dead.start_all();
+    eventually("an append", Writer::new(dead.cluster.clone()).append(vec![1; MAX_ENTRY_BYTES]))
+        .await
+        .unwrap();
+    let mut net = found(net).await;
+    let own = make_a_keeper(&net, 0, 1).await;
+    net.kill_all();
+    let Setup { config, cluster, key, .. } = net.setups[0].clone();
+    let replica = Replica::start(config, cluster, ReplicaKey::from_bytes(key), Arc::new(AdmitAll)).unwrap();
+
+    let (mut seen, [to_itself, to_the_dead]) = (net.cluster.clone(), [0; 2].map(Route::new));
+    seen.replicas[1] = dead.cluster.replicas[1].clone();
+    to_itself.divert(&mut seen.replicas[0].client_address);
+    to_the_dead.divert(&mut seen.replicas[1].client_address);
+    to_itself.cut(true);
+    let options = Options { is_replica: true, own_log: Some(replica.own_log()), ..Options::default() };
+    let mut follower = Follower::start(&members.federation(&seen), options).await.unwrap();
+    until("the dead branch to be served", || to_the_dead.carried_bytes() > MAX_ENTRY_BYTES).await;
+    to_itself.cut(false);
+    for block in own {
+        let update = eventually("a block", follower.next()).await.unwrap();
+        assert_eq!(update.hash, block.hash, "the follower has left its replica's log");
+    }
 }

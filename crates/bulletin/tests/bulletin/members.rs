@@ -89,7 +89,7 @@ impl Members {
     }
 
     /// As a node sees it that has these addresses for the replicas.
-    fn federation(&self, seen: &Cluster) -> Federation {
+    pub fn federation(&self, seen: &Cluster) -> Federation {
         let replicas = seen.replicas.iter().map(|it| (it.name.clone(), it.client_address.clone())).collect();
         let config = follower::Config { replicas, ..follower::Config::new("genesis.toml") };
         config.load(self.folder.path().join("config.toml")).unwrap()
