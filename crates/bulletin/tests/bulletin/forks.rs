@@ -2,10 +2,11 @@
 //!
 //! Each test checks that the fork has really come about, and that no gateway is shown a block of the other branch.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bulletin::{AdmitAll, Block, Cluster, MAX_ENTRY_BYTES, Reader, Replica, ReplicaKey, Writer};
 use follower::{Doubt, Follower, Options};
+use tokio::time::sleep;
 
 use crate::{
     load::{eventually, until, until_all_vote, until_it_awaits, until_voting, waive},
@@ -79,8 +80,18 @@ async fn an_entry_outlives_the_replicas_disks(holders: usize) {
     let before = confirm_without_the_last_replica(&mut net, &members).await;
     members.until_all_have(&before).await;
     members.stop_all();
+    let true_height = net.cluster.certified_height().await;
     lose_the_entry(&mut net);
     net.start_all();
+    // Holders that have seen no head beyond their own can catch up beside emptied replicas, which then rightly await nobody.
+    for replica in net.cluster.replicas.iter().filter(|_| holders == 3) {
+        let outgrows = async {
+            while net.cluster.height_of(replica).await <= true_height {
+                sleep(Duration::from_millis(10)).await
+            }
+        };
+        eventually("the false branch to outgrow the true one", outgrows).await;
+    }
     assert_outlived(&before, net, members, holders).await;
 }
 

@@ -241,7 +241,9 @@ async fn only_the_last_replica_keeps_its_disk(lagging: &[&str]) {
     drop(gateway);
     // Blocks after the entry were confirmed too.
     eventually("replica 0 to serve all that was confirmed", async {
-        while net.cluster.height_of(&net.cluster.replicas[0]).await < Some(members.highest_shown()) {}
+        while net.cluster.height_of(&net.cluster.replicas[0]).await < Some(members.highest_shown()) {
+            sleep(Duration::from_millis(10)).await;
+        }
     })
     .await;
     net.kill_all();
