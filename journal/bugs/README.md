@@ -271,7 +271,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
-| 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | open | Nothing yet. |
+| 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |
+| 640 | [The last holder of a block can lack its certificate](640-a-voter-without-the-certificate.md) | open | Nothing yet. |
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
@@ -296,7 +297,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 570 | [A restarted gateway misread an outage](570-a-restarted-gateway-misread-an-outage.md) | fixed | The age runs from the last block that the log shows confirmed, so it can be too high by the time between two reports. |
 | 571 | [The dashboard left things out, or used the wrong words](571-the-dashboard-left-things-out.md) | fixed | The look-up reads only an account's first 1,000 deposits, and says so. |
 | 511 | [Unconfirmed segments were archived and pruned, and a restore could refuse the right cut](511-unconfirmed-segments-are-archived.md) | fixed | `log archive` replays the log from the newest bookmark, and fails while too few signers run, although it saves what it can. |
-| 518 | [A replica that is left on a dead branch can stop the log at the next restart](518-a-replica-on-a-dead-branch.md) | open | Nothing yet. |
+| 518 | [A replica that is left on a dead branch can stop the log at the next restart](518-a-replica-on-a-dead-branch.md) | fixed | A replay reads each block twice. |
 | 519 | [`may-leave` can say yes too soon, and a damaged cut file is misjudged](519-what-the-tester-of-the-archive-found.md) | fixed | `may-leave` waits for a block, and up to 3.5 s beside a node that has just hung. `config check` reads all of the cuts' files. |
 | 520 | [Damage in a cut's file, or in an archive beside it, was handled wrongly](520-damage-in-a-cuts-file.md) | fixed | A cut's steps read up to two more segments. |
 | 521 | [A name's second address was never tried if the first was silent](521-a-silent-address-hid-the-next.md) | fixed | A slow link may open a second connection, which is dropped. |
