@@ -336,10 +336,11 @@ async fn replicas_that_have_forked_below_a_confirmed_block_serve_again_after_a_c
     clients.are_served_by(0).await?;
     devnet.kill_together(&names(&FOUNDING))?;
     let stops = Stops::of(&devnet, &OLD[..3])?;
+    let load = twins.keep_busy(&devnet)?;
     await_metric(&devnet, "s4", "follower_position", stops.0[2].0.position.0 as f64 + 5.0).await?;
 
     // Only the losing branch is left, at the replicas' own addresses.
-    drop(twins);
+    drop((load, twins));
     backup.restore()?;
     replicas::release(&devnet, "s4")?;
     devnet.restart("s4").await?;

@@ -6,17 +6,22 @@ use std::{
     path::Path,
     pin::pin,
     process::{Child, Command, Stdio},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use bulletin::{Block, Cluster};
+use bitcoin::Network;
+use bulletin::{Block, Cluster, Writer};
+use client::api::SignedRequest;
+use federation::Amount;
 use harness::{
     Devnet, Role,
     devnet::{KEY_FILE, PASSPHRASE},
     eventually,
 };
 use keys::{KeyFile, SignerKeys};
-use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, task::JoinSet};
+use ledger::sim::nobody;
+use tokio::{io::copy_bidirectional, net::TcpStream, sync::watch, task::JoinSet, time::sleep};
 
 /// Copies of the running replicas' folders, as they all were at one moment.
 pub struct Backup<'a> {
@@ -103,6 +108,20 @@ impl Twins {
             replica.client_address = self.clients[&replica.name].as_str().context("no address")?.into();
         }
         Ok(cluster)
+    }
+
+    /// Sends the copies requests for dust until this is dropped. An idle log slows down, and might never outgrow a busy one.
+    pub fn keep_busy(&self, devnet: &Devnet) -> Result<JoinSet<Infallible>> {
+        let (writer, secret) = (Writer::new(self.cluster(devnet)?), devnet.depositors()?.secret(0));
+        let federation = devnet.federation().genesis.id;
+        Ok(JoinSet::from_iter([async move {
+            loop {
+                let dust = SignedRequest::new(&federation, &secret, &nobody(), Amount::ONE_SAT, None);
+                let request = dust.request(Network::Regtest).expect("the address is a devnet's");
+                let _may_be_refused = writer.append(request.seal(&dust.signature)).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        }]))
     }
 
     /// From its next start, this node reaches the twins and not the originals.
