@@ -14,7 +14,7 @@
 
 **Fix.** At its start a replica gives the journal's certificates to the store, and the store's final blocks to the log. It answers no request for its head until then. That takes its own disk only, so a restart of all nodes cannot deadlock on it. See [entry 110](../110-a-replica-speaks-for-its-whole-disk.md).
 
-**Tests.** `old_disks_go_on_from_blocks_that_only_the_last_replicas_engine_holds` and `…_journal_proves` put back an earlier log, and the second an earlier store too.
+**Tests.** `old_disks_go_on_from_blocks_that_only_the_last_replicas_engine_holds` and `…_journal_proves` put back an earlier log, and the second an earlier store too. Without the fix a confirmed block is replaced in both, and both fail if only the store is read.
 
 `old_disks_wait_for_the_last_replica_if_the_members_come_from_images` had been eased to wait until replica 0 had archived all that was confirmed. It now kills that replica as soon as it has served those blocks. Its first form could demand a block that no disk held. So replica 0 now has a part in every quorum, and cannot read from the others, which would fill only its memory.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That follower refuses a block if its replica has archived another child of the same parent, and tries other sources. See [entry 110](../110-a-replica-speaks-for-its-whole-disk.md#the-follower).
 
-**Test.** `a_replicas_follower_takes_the_branch_of_its_own_log`. The tester's own case was not run again.
+**Test.** `a_replicas_follower_takes_the_branch_of_its_own_log`, which fails without the fix. The tester's own case was not run again.
 
 **Left.** A follower that passes the fork before its replica has archived that height can still take the other branch. A restart of that replica mends it, unless a snapshot has been taken there. The replica on the dead branch must still be emptied.
 

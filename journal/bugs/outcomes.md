@@ -227,7 +227,7 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [438](438-a-late-deposit-fails-the-audit.md) | Two tests let a bequest fail before they demand a shortfall, and one demands none | **Milder about `shortfall`,** and as exact. Promise H15 allows it only because `frozen_held` is still asserted. A client that reads only `shortfall` now sees 0 for a while |
 | [442](442-void-on-unconfirmed-blocks.md) | A new test | Nothing was eased. It was not run without the fix |
 | [443](443-a-void-motion-outlives-the-upgrade.md) | A test that approvals outlive the upgrade now demands the opposite | Yes. It has the same stored state, and shows that new approvals count. The old demand was the bug |
-| [445](445-two-fork-tests-failed-on-a-busy-host.md) | In `…_although_one_member_never_had_it`, the false branch outgrows the true one before the members return | Its demands are the same. No second reader has checked it |
+| [445](445-two-fork-tests-failed-on-a-busy-host.md) | In `…_although_one_member_never_had_it`, the false branch outgrows the true one before the members return. In `replicas_that_have_forked_below_…` it gets a load | Their demands are the same. No second reader has checked them |
 | [508](508-a-head-leaves-out-the-engines-blocks.md) | `…_if_the_members_come_from_images` kills the last replica once it has served the confirmed blocks, and no longer waits for its archive | Stricter than its last form. It does not meet [640](640-a-voter-without-the-certificate.md), as its first could. No second reader has checked it |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | The test of a gateway's clock waits until the other gateway shows the block | The old form asked for more than promise C1. But by then the tested gateway nearly always has the block too, so **the new one may miss a gateway that does not wait.** It should be seen to fail |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | `Devnet::cut` leaves out any signer whose stop is refused with a doubt | **No:** a false refusal passes |
