@@ -24,7 +24,7 @@ use crate::{
     timing::SUBMIT_TIMEOUT,
 };
 
-/// Fails on what only the operator can put right. A node that is down may yet come up, so its first tip is
+/// Fails on what only the operator can put right. A node that is down may yet come up, so each answer is
 /// checked too.
 pub(super) async fn check(client: &Client, network: Network) -> Result<(), super::Error> {
     match client.with_timeout(SUBMIT_TIMEOUT).get_blockchain_info().await {
@@ -57,13 +57,13 @@ impl Node {
     pub async fn ask(&self, client: &Client, block_vbytes: u64, question: Question) -> Answer {
         match question {
             Question::Tip { known } => {
-                let tip = self.tip(client, block_vbytes, known).await;
+                let tip = self.on_our_network(client, self.tip(client, block_vbytes, known).await).await;
                 Answer::Tip(
                     tip.inspect_err(|why| self.complain("the ledger node has stopped answering", why)),
                 )
             }
             Question::Block { height, watched } => {
-                let block = self.block(client, height, watched).await;
+                let block = self.on_our_network(client, self.block(client, height, watched).await).await;
                 Answer::Block(
                     block.inspect_err(|why| self.complain("the ledger node did not give a block", why)),
                 )
@@ -71,7 +71,7 @@ impl Node {
             Question::Find(plans) => {
                 let sought: Vec<_> =
                     plans.iter().map(|it| (it.inputs[0].outpoint, first_change(it))).collect();
-                let found = find(client, &sought).await;
+                let found = self.on_our_network(client, find(client, &sought).await).await;
                 let what = "the ledger node did not say which transactions it has";
                 Answer::Find(found.inspect_err(|why| self.complain(what, why)))
             }
@@ -79,6 +79,15 @@ impl Node {
                 planned.number,
                 self.submit(client, &transaction, first_change(&planned)).await,
             ),
+        }
+    }
+
+    /// The node behind an address can be swapped at any time, so an answer counts only if it still names our network.
+    async fn on_our_network<T>(&self, client: &Client, answer: Result<T, Error>) -> Result<T, Error> {
+        let answer = answer?;
+        match client.get_blockchain_info().await?.chain {
+            chain if chain == self.network.to_core_arg() => Ok(answer),
+            chain => Err(Error::Malformed(format!("it is on another network, {chain:?}"))),
         }
     }
 
@@ -111,10 +120,7 @@ impl Node {
     async fn tip(&self, client: &Client, block_vbytes: u64, known: Option<BlockHash>) -> Result<Tip, Error> {
         let tip = match known {
             Some(_) => client.wait_for_new_block(TIP_WAIT, known).await?,
-            None => match client.get_blockchain_info().await? {
-                info if info.chain == self.network.to_core_arg() => info.tip(),
-                info => return Err(Error::Malformed(format!("it is on another network, {:?}", info.chain))),
-            },
+            None => client.get_blockchain_info().await?.tip(),
         };
         // Settlement goes on without an estimate.
         let exact = |rate| FeeRate::per_kvb(chain::sat_per_kvb(rate));

@@ -71,13 +71,36 @@ async fn estimating(estimate: Said, waiting_vbytes: u64) -> Client {
     .await
 }
 
-/// The check at the start passes while the node is down.
+/// The check at the start passes while the node is down, and the node can be swapped after its first tip.
 #[tokio::test]
-async fn no_tip_is_taken_from_a_node_on_another_network() {
-    let client = estimating(Ok(json!({ "feerate": 0.0001 })), 0).await;
-    assert_eq!(Node::new(Network::Signet).tip(&client, 0, None).await.unwrap().height, Height(7));
-    let refusal = Node::new(Network::Bitcoin).tip(&client, 0, None).await.unwrap_err();
-    assert!(refusal.to_string().contains("another network"), "{refusal}");
+async fn no_answer_is_taken_from_a_node_on_another_network() {
+    let block = small_block();
+    let (hash, hex) = (block.block_hash(), bitcoin::consensus::encode::serialize_hex(&block));
+    let client = node(move |method, _| {
+        Ok(match method {
+            "getblock" => json!(hex),
+            "getblockhash" => json!(hash),
+            "waitfornewblock" => json!({ "hash": hash, "height": 7 }),
+            _ => json!({
+                "chain": "signet", "blocks": 7, "headers": 7, "bestblockhash": hash, "initialblockdownload": false,
+            }),
+        })
+    })
+    .await;
+    for network in [Network::Signet, Network::Bitcoin] {
+        for question in [
+            Question::Tip { known: None },
+            Question::Tip { known: Some(hash) },
+            Question::Block { height: Height(1), watched: Watchlist { keys: Vec::new(), addresses: 0 } },
+            Question::Find(Vec::new()),
+        ] {
+            let ours = Node::new(network);
+            let answer = ours.ask(&client, 0, question).await;
+            let is_taken = matches!(answer, Answer::Tip(Ok(_)) | Answer::Block(Ok(_)) | Answer::Find(Ok(_)));
+            assert_eq!(is_taken, network == Network::Signet);
+            assert_eq!(has_logged(&ours, "another network"), !is_taken);
+        }
+    }
 }
 
 #[tokio::test]
