@@ -57,6 +57,8 @@ pub struct Report {
     pub is_reading: bool,
     /// Whether the node lacks blocks that the federation has settled. It then cannot tell what needs a child.
     pub is_node_behind: bool,
+    /// Whether the node has another block than the federation where that has settled. It cannot tell then either.
+    pub is_node_astray: bool,
     /// The children that the node took: each one's parent, its id and its fee.
     pub children: Vec<(Txid, Txid, Amount)>,
     /// The split or merge that the node took, and its fee.
@@ -94,6 +96,18 @@ struct Job<'a> {
     bid: Bid,
     /// The confirmed coins of our own child that it replaces.
     replaced: Vec<Coin>,
+}
+
+/// A deep reorganisation replaces the settled block on sound nodes too. Members then report the one that they have instead.
+fn is_astray(state: &State, node: &mut impl Node) -> Result<bool, Error> {
+    let settled = state.settled_height();
+    let both = state.settled_hash(settled).zip(node.hash_at(settled.0 as u32)?);
+    let Some(active) = state.active().filter(|_| both.is_some_and(|(theirs, ours)| theirs != ours)) else {
+        return Ok(false);
+    };
+    let (ours, members) = (node.hash_at(state.agreed_height().0 as u32)?, &active.committee.members);
+    let replacements = members.iter().filter_map(|card| state.heard(&card.identity)?.report.replacement);
+    Ok(replacements.filter(|hash| Some(*hash) == ours).count() <= members.len() / 2)
 }
 
 impl Report {
@@ -163,6 +177,7 @@ impl Sponsor {
         }
         report.is_node_behind =
             self.height().max(self.wallet.first_block()) < state.settled_height().0 as u32;
+        report.is_node_astray = is_astray(state, node)?;
         let tip = Height(self.height().into());
         let (market, needs) = match guide {
             Guide::Log => (Market::of(state), needs::find(state, node)?),

@@ -137,6 +137,10 @@ impl Worker {
             !report.is_node_behind,
             "the ledger node is behind: it is at block {height}, and the federation has settled block {settled}"
         );
+        ensure!(
+            !report.is_node_astray,
+            "the ledger node is on another branch: its block {settled} is not the one that the federation has settled"
+        );
         Ok(None)
     }
 

@@ -205,6 +205,32 @@ fn a_sponsor_whose_node_lacks_settled_blocks_says_so() {
     }
 }
 
+/// Bug 128. A branch is no fault while it has the settled block, or once the members are on it too.
+#[test]
+fn a_sponsor_whose_node_is_on_another_branch_says_so() {
+    let mut town = Town::new();
+    town.overtaken(1, 100);
+    let tip = town.ledger.chain().tip().height;
+    for (kept, is_astray) in [(1, false), (0, true)] {
+        let first_lost = town.world.state.settled_height().0 as u32 + kept;
+        town.ledger.invalidate(town.ledger.chain().at(first_lost).unwrap().hash());
+        town.now_us += 1_000_000;
+        (first_lost..=tip).for_each(|_| _ = town.ledger.mine(town.now_us));
+        let report = town.step(0);
+        assert_eq!((report.is_node_behind, report.is_node_astray), (false, is_astray));
+    }
+    town.mine();
+    let agreed = town.world.state.agreed_height().0 as u32;
+    let mut report = town.world.honest_report();
+    report.replacement = town.ledger.chain().at(agreed).map(|block| block.hash());
+    for member in 0..3 {
+        assert!(town.step(0).is_node_astray, "{member} of 4 members are not most");
+        town.world.say(member, federation::Statement::Report(report.clone().into()));
+        town.world.step();
+    }
+    assert!(!town.step(0).is_node_astray);
+}
+
 /// Bug 490. Miners have lost the child, and the sponsor's node has not.
 #[test]
 fn a_child_that_a_block_passes_over_is_submitted_again_once_even_after_a_wipe() {
