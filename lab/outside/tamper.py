@@ -8,7 +8,7 @@ import bitcoin
 import bulletin
 import numbered
 from facts import Facts
-from promises import BY_PROFILE, clauses, parts, withdrawals
+from promises import BY_PROFILE, clauses, parts, prices, sponsors, withdrawals
 from record import count_failures
 
 SECRET = PrivateKey(b"\x07" * 32)
@@ -138,6 +138,25 @@ def forge_a_child(change):
 def overpay(_, child):
     ((amount, script),) = child.outputs
     return {"outputs": [(amount - 1_000_000, script)]}
+
+
+def overpay_just_after_a_block(facts):
+    """The ledger's market is huge, and the log's is not. The child comes just before the first report of a block."""
+    row, child = next(each for each in facts.submitted if each[1] == next(iter(facts.children.values()))[0][0])
+    facts.rows["market"].insert(0, {"sent": 0, "rate": 10**6})
+    moments, highest = [], 0
+    for block in facts.log.values():
+        tip = max((entry.tip for entry in block.entries if entry.kind == "report"), default=0)
+        if tip > highest and block.time > row["unix_us"] / 1000 and facts.highest_tip(block.time - 1) == tip:
+            moments.append(block.time - 1)
+        highest = max(highest, tip)
+    # Some of them fall into a real lag.
+    sent = next((moment for moment in moments if not sponsors.bid_in_a_lag(facts, moment)), moments[0])
+    bid = max(bid for at, bid in prices.rates(facts)[0].items() if facts.log[at].time <= sent + sponsors.MOMENT_MS)
+    excess = prices.fee_at(bid, facts.parent_of(child).vbytes + sponsors.EXTRA_VBYTES) + 1 - facts.fee(child)
+    ((amount, script),) = child.outputs
+    forged = replace(rival(child), outputs=[(amount - excess, script)])
+    facts.submitted.append(({**row, "user": "p1", "unix_us": sent * 1000}, forged))
 
 
 def in_parts(facts):
@@ -332,7 +351,7 @@ TAMPERINGS = {
         forge_a_child(lambda facts, child: {"inputs": [*child.inputs, min(facts.coins)]}),
         forge_a_child(lambda _, child: {"outputs": child.outputs * 2}),
     ],
-    "cap": forge_a_child(overpay),
+    "cap": [forge_a_child(overpay), overpay_just_after_a_block],
     "parts": lambda facts: bump(facts.planned_at, in_parts(facts).txid),
     "ripe": plan_before_settlement,
     "apart": rewrite(lambda facts, payout: {"inputs": [*payout.inputs, min(facts.held)]}),

@@ -15,13 +15,21 @@ CLAUSES = {
 }
 
 EXTRA_VBYTES = 1_000 + 153
+MOMENT_MS = 1_000  # A healthy log has the members' reports of a new tip within this time.
+STANDSTILL_MS = 2_000  # After this long without a block, a sponsor is no longer caught up.
 
 
 def bid_in_a_lag(facts: Facts, time: float) -> int:
-    """The bid for the ledger's highest market so far, if fewer than t members had reported the ledger's tip. Else 0."""
+    """The bid for the ledger's highest market so far, if fewer than t members had reported the ledger's tip. Else 0.
+
+    That is so for a moment after every block, so it counts only if they had still not a moment later, or the log stood still.
+    """
     blocks = {position: block for position, block in facts.log.items() if block.time <= time}
     committee, tip = facts.committee(facts.ceremony_of(facts.epoch_at(max(blocks))["epoch"])), facts.highest_tip(time)
-    reports = (entry for block in blocks.values() for entry in block.entries if entry.kind == "report")
+    next_block = facts.log.get(max(blocks) + 1)
+    stood_still = not next_block or next_block.time - blocks[max(blocks)].time >= STANDSTILL_MS
+    soon = (block for block in facts.log.values() if block.time <= time + (0 if stood_still else MOMENT_MS))
+    reports = (entry for block in soon for entry in block.entries if entry.kind == "report")
     abreast = {each.author for each in reports if each.tip >= tip} & {card["identity"] for card in committee["members"]}
     market = max((ceil(row["rate"] * 1000) for row in facts.rows["market"] if row["sent"] <= time), default=0)
     is_lagging = len(abreast) < committee["threshold"]
@@ -40,7 +48,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
         yield "wallet", is_own and (HOOK not in spent or len(transaction.outputs) == 1), transaction.txid
         if parent := facts.parent_of(transaction):
             # The log's clock may be a little ahead of the ledger's.
-            highest = max(bid for at, bid in bids.items() if facts.log[at].time <= row["unix_us"] / 1000 + 1_000)
+            highest = max(bid for at, bid in bids.items() if facts.log[at].time <= row["unix_us"] / 1000 + MOMENT_MS)
             fee, cap = facts.fee(transaction), fee_at(highest, parent.vbytes + EXTRA_VBYTES)
             sent = first_sent.setdefault(transaction.txid, row["unix_us"] / 1000)
             if fee > cap:

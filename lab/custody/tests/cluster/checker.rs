@@ -253,6 +253,17 @@ const BREACHES: &[Breach] = &[
         history.tips.truncate(1);
         rewrite(history, child(history), |it| it.output[0].value -= Amount::from_sat(200_000));
     }),
+    // The moment between a block and the members' reports of it is no lag.
+    ("where a sponsor may pay", |history| {
+        let (txid, first_tip) = (child(history), history.tips[0].1);
+        let sent = submission(history, txid).time_us;
+        let has_later_tip = |it: &Entry| matches!(it.body(), Body::Statement(Statement::Report(it)) if it.observation.tip > first_tip);
+        let first = history.log.iter().position(|block| block.entries.iter().any(has_later_tip)).unwrap();
+        history.log.iter_mut().enumerate().for_each(|(at, block)| block.time_us = sent + u64::from(at >= first));
+        history.tips = vec![(0, first_tip + 1)];
+        history.markets.insert(0, (0, federation::FeeRate::per_vb(400)));
+        rewrite(history, txid, |it| it.output[0].value -= Amount::from_sat(200_000));
+    }),
     // Nor does a lag excuse more than the bid for that market.
     ("where a sponsor may pay", |history| {
         history.tips = vec![(0, Height(1_000_000))];

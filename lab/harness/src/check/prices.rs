@@ -61,16 +61,24 @@ pub(crate) fn highest_bid(history: &History) -> FeeRate {
     events(history, &terms).last().map(|(_, Rates(_, most), _)| most).unwrap_or_default()
 }
 
+/// A healthy log has the members' reports of a new tip within this time.
+const MOMENT_US: u64 = 1_000_000;
+/// After this long without a block, a sponsor is no longer caught up.
+const STANDSTILL_US: u64 = 2_000_000;
+
 /// The bid for the ledger's highest market until then, if the log lagged at that time: fewer than t members had reported
-/// the ledger's tip. Tips are noted a moment late, so those before the log's next block count.
+/// the ledger's tip. That is so for a moment after every block, so it counts only if they had still not a second later, or
+/// the log stood still. Tips are noted a moment late, so those before the log's next block count.
 pub(crate) fn bid_in_a_lag(history: &History, time_us: u64) -> Option<FeeRate> {
     let market = history.markets.iter().filter(|(at, _)| *at <= time_us).map(|(_, rate)| *rate).max()?;
     let (before, after) = history.log.split_at(history.log.partition_point(|it| it.time_us <= time_us));
     let next_us = after.first().map_or(u64::MAX, |block| block.time_us);
     let (_, tip) = history.tips.iter().rfind(|(at, _)| *at <= next_us)?;
     let has_tip = |entry: &&Entry| matches!(entry.body(), Body::Statement(Statement::Report(report)) if report.observation.tip >= *tip);
+    let stood_still = next_us.saturating_sub(before.last()?.time_us) >= STANDSTILL_US;
+    let soon = after.iter().take_while(|it| !stood_still && it.time_us <= time_us + MOMENT_US);
     let abreast: HashSet<_> =
-        before.iter().flat_map(|it| &it.entries).filter(has_tip).map(Entry::author).collect();
+        before.iter().chain(soon).flat_map(|it| &it.entries).filter(has_tip).map(Entry::author).collect();
     let (position, activations) = (before.last()?.position, super::keys::activations(history));
     let committee = activations.iter().rfind(|it| it.activated <= position)?.committee?;
     let (terms, _) = super::amendments::follow(history, &activations);
