@@ -12,6 +12,7 @@ use crate::{
     Epoch, Event, Height, KeyId, State,
     books::{Tally, signed},
     coin::{Coin, Deposit},
+    epochs::WatchedKey,
     governance::Objection,
 };
 
@@ -42,6 +43,12 @@ impl State {
     /// Whether any held deposit has no record.
     pub fn has_counted_dust(&self) -> bool {
         self.dust.tallies.values().any(|tally| tally.count > 0)
+    }
+
+    /// What is only counted, for each key that has any.
+    pub fn counted_dust(&self) -> impl Iterator<Item = (KeyId, &WatchedKey, Tally)> {
+        let tallies = self.dust.tallies.iter().filter(|(_, tally)| tally.count > 0);
+        tallies.map(|(key, tally)| (*key, self.watched_key(*key).expect("it was paid"), *tally))
     }
 
     /// Whether a deposit of this amount that is held now gets no record.

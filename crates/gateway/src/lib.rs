@@ -40,6 +40,19 @@ mod view;
 mod waiters;
 mod waits;
 
+#[cfg(test)]
+#[allow(dead_code, unreachable_pub, clippy::unwrap_used)]
+#[path = "../../federation/tests/federation/history.rs"]
+mod history;
+#[cfg(test)]
+#[allow(dead_code, unreachable_pub, clippy::unwrap_used)]
+#[path = "../../federation/tests/federation/members.rs"]
+mod members;
+#[cfg(test)]
+#[allow(dead_code, unreachable_pub, clippy::unwrap_used)]
+#[path = "../../federation/tests/federation/world.rs"]
+mod world;
+
 pub use answers::replicas::spare_beside;
 pub use config::Config;
 pub use error::Error;

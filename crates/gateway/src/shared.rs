@@ -102,7 +102,9 @@ impl Gateway {
 
     /// The replicas, as they are now.
     pub fn replicas(&self) -> Replicas {
-        answers::replicas::replicas(&self.view().state, &self.replica_watch)
+        let view = self.view();
+        let replicas = answers::replicas::replicas(&view.state, &self.replica_watch);
+        Replicas { position: view.named(replicas.position), ..replicas }
     }
 
     /// A view that has all that any gateway had shown when this was called.
@@ -132,8 +134,8 @@ impl Gateway {
     /// The problem to answer with, at the newest position.
     pub fn problem(&self, fault: Fault) -> Problem {
         let is_unconfirmed = matches!(fault, Fault::CatchingUp) && self.present.unconfirmed_for().is_some();
-        let problem =
-            if is_unconfirmed { Fault::Unconfirmed } else { fault }.at(self.view().state.position());
+        let (fault, view) = (if is_unconfirmed { Fault::Unconfirmed } else { fault }, self.view());
+        let problem = fault.at(view.named(view.state.position()));
         if problem.is_shed() || matches!(&*problem.code, "awaiting_signatures" | "limited") {
             // The detail speaks to one client, and the verdict to operators.
             let why = match &*problem.code {

@@ -24,6 +24,12 @@ impl View {
         first.is_some_and(|volume| self.index.position() > volume.base.max(self.index.last_unconfirmed()))
     }
 
+    /// The position that an answer from this view may name. Until the gateway has caught up, it cannot know
+    /// what it has shown before its start, so it names none.
+    pub fn named(&self, position: Position) -> Position {
+        if self.started { position } else { Position(0) }
+    }
+
     /// Does work that may wait for the disk, or take long, away from the threads that pass requests on.
     pub async fn read<T: Send + 'static>(
         self: &Arc<Self>,

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use client::api::{WaitSecond, Waits};
-use federation::{Event, Sequence, State, Timestamp};
+use client::api::{WaitSecond, Waits, WithdrawalStatus};
+use federation::{Event, Sequence, State, Timestamp, transaction::Payment};
 
 use crate::index::Snapshot;
 
@@ -25,6 +25,13 @@ impl WaitHistory {
     pub fn resume(state: &State, index: &Snapshot) -> Self {
         let flights = state.vault().flights();
         let unseen = flights.filter(|it| !it.orphaned && (it.passed || it.planned.number >= state.relayed()));
+        // The state does not say whether the ledger had taken a payout before the custodians let others pass it.
+        let has_left = |payment: &Payment| {
+            let last_part = || index.parts(payment.sequence).last().map(|part| part.payout);
+            let payout = index.payout(payment.sequence).or_else(last_part);
+            payout.is_some_and(|it| it.status >= WithdrawalStatus::Broadcast)
+        };
+        let unseen = unseen.filter(|it| !(it.passed && it.planned.payments.last().is_some_and(has_left)));
         let payments = unseen.flat_map(|flight| &flight.planned.payments).chain(state.batched());
         let accepted = |sequence: Sequence| {
             let next = index.accepted(sequence.0.checked_sub(1).map(Sequence), false).next();

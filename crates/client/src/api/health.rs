@@ -251,7 +251,7 @@ pub struct Leaving {
 /// The log's replicas, by their own signed word to this gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Replicas {
-    /// This gateway's position. The rest is as of now.
+    /// This gateway's position, or 0 until it has caught up after its start. The rest is as of now.
     pub position: Position,
     /// Every replica of the current volume, leaders first.
     pub items: Vec<Replica>,

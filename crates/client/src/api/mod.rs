@@ -21,7 +21,7 @@ pub use addresses::*;
 pub use books::*;
 pub use epochs::*;
 pub use federation::epochs::EpochState;
-use federation::{Position, Timestamp};
+use federation::{Position, Timestamp, books::Tally};
 pub use funds::*;
 pub use health::*;
 pub use orphaned::*;
@@ -45,6 +45,23 @@ pub struct List<T> {
     pub items: Vec<T>,
 }
 
+/// What a watch-only wallet needs to see the vault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Descriptors {
+    /// The log position that this answer reflects.
+    pub position: Position,
+    /// Always true.
+    pub caught_up: bool,
+    /// The `uncovered` dust was paid up to this position. 0 if the descriptors cover every coin.
+    #[serde(default)]
+    pub history_after: Position,
+    /// The most that the descriptors miss: held dust from before this gateway's history, of which it has only the total.
+    #[serde(default)]
+    pub uncovered: Tally,
+    /// The descriptors.
+    pub items: Vec<String>,
+}
+
 /// Part of a long list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Page<T> {
@@ -52,7 +69,8 @@ pub struct Page<T> {
     pub position: Position,
     /// False if this gateway could not show that the answer is the present.
     pub caught_up: bool,
-    /// The list lacks what happened up to this position, but for deposits that were held then. 0 if it lacks nothing.
+    /// The list lacks what happened up to this position, but for deposits that were held then. Of those it can lack
+    /// the dust that was only counted. 0 if it lacks nothing.
     pub history_after: Position,
     /// Empty only at the end of the list.
     pub items: Vec<T>,

@@ -12,7 +12,7 @@ use super::{
 /// The alarms that are raised, and what they come to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarms {
-    /// The log position that this answer reflects.
+    /// The log position that this answer reflects. It is 0 until the gateway has caught up after its start.
     pub position: Position,
     /// False if this gateway could not show that the answer is the present.
     pub caught_up: bool,
@@ -114,7 +114,7 @@ pub enum SponsorState {
 pub struct Overview {
     /// The hash of the genesis file.
     pub federation_id: Digest,
-    /// The log position that this answer reflects. After a restart it can be lower than in earlier answers.
+    /// The log position that this answer reflects. It is 0 until the gateway has caught up after its start.
     pub position: Position,
     /// False if this gateway could not show that the answer is the present, or if the log stands still.
     pub caught_up: bool,

@@ -5,9 +5,11 @@ use std::collections::BTreeSet;
 use bitcoin::{Address, Amount, Txid};
 use client::api::*;
 use federation::{
-    FeeRate, Key, Purpose, Sequence, State, releasable::Releasable, vault::Flight, withdrawals::Refusal,
+    FeeRate, Key, Purpose, Sequence, State, deposits::HoldReason, releasable::Releasable, vault::Flight,
+    withdrawals::Refusal,
 };
 
+use super::dust;
 use crate::{
     index::{Decision, DepositRecord, Outcome, PartRecord},
     view::View,
@@ -109,10 +111,13 @@ fn parts(view: &View, sequence: Sequence, amount: Amount) -> Vec<WithdrawalPart>
 pub(crate) fn deposit(
     view: &View,
     releasable: &Releasable,
-    DepositRecord { deposit, held, release }: DepositRecord,
+    (number, DepositRecord { deposit, held, release }): (u64, DepositRecord),
 ) -> Deposit {
     let (state, txid) = (&view.state, deposit.outpoint.txid);
     let height = view.index.last_height(&txid, deposit.height);
+    let lost = held.is_some_and(|reason| dust::is_lost(state, number, &deposit, reason));
+    // A motion would take it off the total of the key that got its epoch.
+    let is_burnt = lost && held == Some(HoldReason::Early);
     Deposit {
         txid,
         vout: deposit.outpoint.vout,
@@ -127,10 +132,14 @@ pub(crate) fn deposit(
         reason: held,
         releasable: match state.held_deposit(&deposit.outpoint) {
             Some(recorded) => releasable.contains(recorded),
-            None => held.is_some() && state.is_dust_releasable(&deposit.outpoint, deposit.epoch, height),
+            None => {
+                held.is_some()
+                    && !is_burnt
+                    && state.is_dust_releasable(&deposit.outpoint, deposit.epoch, height)
+            }
         },
         released: release.is_some(),
-        lost: held.is_some_and(|reason| state.is_lost_deposit(&deposit, reason)),
+        lost,
     }
 }
 

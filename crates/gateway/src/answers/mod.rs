@@ -4,6 +4,7 @@ mod advice;
 pub(crate) mod alarms;
 pub(crate) mod copies;
 pub(crate) mod doubt;
+pub(crate) mod dust;
 pub(crate) mod funds;
 pub(crate) mod health;
 pub(crate) mod members;

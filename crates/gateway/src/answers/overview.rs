@@ -34,7 +34,7 @@ pub(crate) fn known(
         ceremony: rotation::ceremony(state, state.newest_ceremony()),
         motions: rotation::motions(state),
         operators: if caught_up { members::operators(state, signers, replicas) } else { Vec::new() },
-        held: held.take(LISTED).map(|(_, record)| funds::deposit(view, &releasable, record)).collect(),
+        held: held.take(LISTED).map(|it| funds::deposit(view, &releasable, it)).collect(),
         stuck: stuck().take(LISTED).map(|flight| funds::transaction(state, flight, &lost)).collect(),
         stuck_count: stuck().count() as u64,
     }

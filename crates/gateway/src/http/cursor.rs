@@ -9,7 +9,11 @@ use std::ops::Range;
 use client::api::{Page, Problem};
 use federation::{Position, Sequence};
 
-use crate::{index::Place, problem::Fault, view::View};
+use crate::{
+    index::{Place, unseen_dust_places},
+    problem::Fault,
+    view::View,
+};
 
 /// The point before key 0. An empty `after` would be none, which means "wherever this gateway's history begins".
 const BEFORE_ALL: &str = "-1";
@@ -80,7 +84,8 @@ impl Cursor {
     ///
     /// Dust that the index never saw joins those when it is released, which it last was at the key `unseen_dust`. A reader
     /// that was beyond them by then may have met it at another gateway, or not at all. So only one that has passed them
-    /// since can cross that key, and its cursor says so: `UNSEEN_DUST-0.KEY`.
+    /// since can cross that key, and its cursor says so: `UNSEEN_DUST-0.KEY`. Among the deposits that pruning has kept,
+    /// which come after that dust, it is `BEGINNING-UNSEEN_DUST.KEY`.
     pub fn of_deposits(view: &View, after: Option<&str>, unseen_dust: Option<u64>) -> Result<Self, Problem> {
         let cursor = match after.and_then(|text| text.split_once('.')) {
             None => Self::by_event(view, after, false)?,
@@ -88,9 +93,13 @@ impl Cursor {
                 Self::by_event(view, Some(key), false)?
             }
             Some((theirs, key)) => {
-                theirs.splitn(2, '-').try_for_each(|position| number(view, position).map(drop))?;
+                theirs.splitn(3, '-').try_for_each(|position| number(view, position).map(drop))?;
                 let key = number(view, key)?;
-                let after = Some((theirs == beginning(view)).then_some(key).ok_or_else(|| view.archived())?);
+                let after = Some(
+                    (theirs == beginning(view, key, unseen_dust))
+                        .then_some(key)
+                        .ok_or_else(|| view.archived())?,
+                );
                 Self { after, ..Self::by_event(view, None, false)? }
             }
         };
@@ -114,7 +123,9 @@ impl Cursor {
             return Err(view.archived());
         }
         let next = match keys.get(size - 1) {
-            Some(key) if *key < self.known.start => format!("{}.{key}", beginning(view)),
+            Some(key) if *key < self.known.start => {
+                format!("{}.{key}", beginning(view, *key, self.unseen_dust))
+            }
             Some(key) => match self.unseen_dust.filter(|release| key < release) {
                 Some(release) => format!("{}.{key}", having_met(release)),
                 None => key.to_string(),
@@ -130,9 +141,11 @@ impl Cursor {
 
 /// Where the index begins, after where it once did. A leading 0 names the order by age, in a way that earlier releases
 /// take for another beginning.
-fn beginning(view: &View) -> String {
+fn beginning(view: &View, key: u64, unseen_dust: Option<u64>) -> String {
     let (start, order) = (view.index.start().position, if view.index.began_by_age() { "0" } else { "" });
-    view.index.origin().map_or(format!("{order}{start}"), |origin| format!("{order}{origin}-{start}"))
+    let passed = unseen_dust.filter(|_| key >= unseen_dust_places().end);
+    let met = passed.map(|release| format!("-{release}")).unwrap_or_default();
+    view.index.origin().map_or(format!("{order}{start}"), |origin| format!("{order}{origin}-{start}{met}"))
 }
 
 /// Other gateways, and earlier releases, take this for a beginning that is not theirs.

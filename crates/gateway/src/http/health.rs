@@ -28,7 +28,7 @@ pub(super) async fn alarms(
     let read = move |view: &View| {
         let evidence = evidence(&gateway, view, &state, &gateway.signers(&state), doubt);
         Alarms {
-            position: state.position(),
+            position: view.named(state.position()),
             caught_up,
             health: Some(evidence.health()),
             items: evidence.alarms,
@@ -56,7 +56,7 @@ pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
             let waits = gateway.waits.lock().show(state, caught_up);
             known(view, &doubt, &gateway.signers(state), &replicas, waits)
         });
-        let (federation_id, position) = (*state.id(), state.position());
+        let (federation_id, position) = (*state.id(), view.named(state.position()));
         Overview { federation_id, position, caught_up, health, alarms, replicas, sponsors, known }
     };
     Json(view.read(read).await)

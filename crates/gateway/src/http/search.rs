@@ -1,9 +1,11 @@
 //! `/v1/search`. Each result comes with the number of its event, so results are in the log's order, and have a cursor.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
-use bitcoin::Txid;
+use bitcoin::{Script, Txid};
 use client::api::*;
-use federation::{RequestId, Sequence};
+use federation::{RequestId, Sequence, deposits::HoldReason};
 
 use super::{
     cursor::Cursor,
@@ -11,7 +13,7 @@ use super::{
 };
 use crate::{
     answers::funds,
-    index::{Decision, DepositList, Place, Subject},
+    index::{Decision, DepositList, DepositRecord, Place, Subject, unseen_dust_places},
     problem::Fault,
     view::View,
 };
@@ -25,13 +27,19 @@ pub(super) async fn search(
     view.read(move |view| page(view, &query)).await.map(Json)
 }
 
-fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
+pub(super) fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
     let (text, size, state) = (query.q.trim(), page_size(query.limit, DEFAULT_PAGE), &view.state);
-    let cursor = Cursor::in_books(view, query.after.as_deref())?;
+    let cursor = cursor(view, text.parse().ok(), query.after.as_deref())?;
     let (after, mut found) = (cursor.after.unwrap_or(0), Vec::new());
+    let after_event = after.max(Place::end_of(view.index.filed_after()).number());
     if let Ok(AccountName(account)) = text.parse() {
         // 64 hex digits can be either.
-        found.extend(text.parse().into_iter().flat_map(|txid| in_transaction(view, txid, after, size)));
+        if let Ok(txid) = text.parse() {
+            found = in_transaction(view, txid, after_event, size);
+            let deposits = view.index.deposits(DepositList::In(txid), after);
+            found.extend(show(view, deposits.filter(|(_, it)| it.is_listed(None, None))).take(size));
+            found.sort_by_key(|(number, _)| *number);
+        }
         if found.is_empty() && query.after.is_none() && state.accounts().balance(&account).is_some() {
             found.push((
                 Place::end_of(state.position()).number(),
@@ -39,9 +47,10 @@ fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
             ));
         }
     } else if let Ok(id) = text.parse::<RequestId>() {
-        found.extend(mentions(view, id.as_bytes(), after).take(size));
+        found.extend(mentions(view, id.as_bytes(), after_event).take(size));
     } else if let Some(script) = script_of(text, state.network()) {
-        found.extend(mentions(view, script.as_bytes(), after).take(size));
+        let older = show(view, held_at_the_start(view, &script, after));
+        found.extend(older.chain(mentions(view, script.as_bytes(), after_event)).take(size));
     } else {
         let detail = format!(
             "`q` is no whole txid, account, request id or address of the {} network",
@@ -56,6 +65,39 @@ fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
     })
 }
 
+/// A deposit that was held where the index begins keeps its place when it is released, so a search begins with those.
+fn cursor(view: &View, txid: Option<Txid>, after: Option<&str>) -> Result<Cursor, Problem> {
+    if view.index.filed_after() > view.index.start().position {
+        return Cursor::in_books(view, after);
+    }
+    let first_unseen =
+        |txid| view.index.deposits(DepositList::In(txid), unseen_dust_places().start - 1).next();
+    let has_unseen = txid.and_then(first_unseen).is_some_and(|(at, _)| unseen_dust_places().contains(&at));
+    Cursor::of_deposits(view, after, view.index.last_unseen_dust(None).filter(|_| has_unseen))
+}
+
+/// Those that paid this script. Of dust that the index never saw, it does not know the address.
+fn held_at_the_start(view: &View, script: &Script, after: u64) -> impl Iterator<Item = (u64, DepositRecord)> {
+    let (end, mut is_paid) = (Place::end_of(view.index.start().position).number(), BTreeMap::new());
+    let older = view.index.deposits(DepositList::All, after).take_while(move |(number, _)| *number <= end);
+    older.filter(move |(number, DepositRecord { deposit, held, .. })| {
+        let key = || view.state.epoch(deposit.epoch)?.group_key.at(deposit.number);
+        !unseen_dust_places().contains(number)
+            && *held != Some(HoldReason::Early)
+            && *is_paid
+                .entry((deposit.epoch, deposit.number))
+                .or_insert_with(|| key().is_some_and(|key| key.script() == *script))
+    })
+}
+
+fn show(
+    view: &View,
+    deposits: impl Iterator<Item = (u64, DepositRecord)>,
+) -> impl Iterator<Item = (u64, Found)> {
+    let releasable = view.state.releasable();
+    deposits.map(move |it| (it.0, Found::Deposit(funds::deposit(view, &releasable, it))))
+}
+
 fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, Found)> {
     let releasable = view.state.releasable();
     view.index.mentions(term, after).filter_map(move |(number, subject)| {
@@ -68,7 +110,7 @@ fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, 
             _ => Found::Deposit(funds::deposit(
                 view,
                 &releasable,
-                view.index.deposits(DepositList::All, number - 1).next()?.1,
+                view.index.deposits(DepositList::All, number - 1).next()?,
             )),
         };
         Some((number, found))
@@ -80,7 +122,7 @@ fn decided(view: &View, decision: Decision) -> Found {
     transfer.unwrap_or_else(|| Found::Withdrawal(funds::withdrawal(view, decision)))
 }
 
-/// At least the first `size` results for a txid: its deposits, and if it is ours, its events and the withdrawals that it pays.
+/// At least the first `size` results for a txid of ours: its events and the withdrawals that it pays.
 fn in_transaction(view: &View, txid: Txid, after: u64, size: usize) -> Vec<(u64, Found)> {
     let mut found: Vec<_> = mentions(view, txid.as_ref(), 0).collect();
     if let Some((_, Found::Event(event))) = found.first()
@@ -91,12 +133,6 @@ fn in_transaction(view: &View, txid: Txid, after: u64, size: usize) -> Vec<(u64,
         let wanted = paid.filter(|(number, _)| *number > after).take(size);
         found.extend(wanted.map(|(number, decision)| (number, decided(view, decision))));
     }
-    let deposits =
-        view.index.deposits(DepositList::In(txid), after).filter(|(_, it)| it.is_listed(None, None));
-    let releasable = view.state.releasable();
-    let show = |(number, record)| (number, Found::Deposit(funds::deposit(view, &releasable, record)));
-    found.extend(deposits.take(size).map(show));
     found.retain(|(number, _)| *number > after);
-    found.sort_by_key(|(number, _)| *number);
     found
 }

@@ -1,6 +1,6 @@
 //! The index's tables. Numbers in keys are big-endian, so that they sort.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use bitcoin::{Amount, OutPoint, Txid};
 use client::api::{DepositStatus, WithdrawalStatus};
@@ -120,6 +120,12 @@ pub(super) fn transfer_key(account: Option<Key>, sequence: Option<Sequence>) -> 
     let list =
         account.map_or(Table::Transfers.key(&[]), |account| Table::AccountTransfers.key(&[&account.0]));
     list.into_iter().chain(sequence.into_iter().flat_map(|sequence| sequence.0.to_be_bytes())).collect()
+}
+
+/// The numbers for dust that the index never saw until its release. They follow those of the snapshot's deposits.
+pub(crate) fn unseen_dust_places() -> Range<u64> {
+    let end = super::Place::end_of(Position(0)).number();
+    end / 2..end
 }
 
 pub(super) fn unseen_dust_of(account: Option<Key>) -> Vec<u8> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use client::api::{RequestKind, WithdrawalStatus};
 use federation::{
-    Amount, Event, Height, Key, Planned, Position, Purpose, State, Timestamp,
+    Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
     deposits::{Deposit, HoldReason},
 };
 use fjall::{Database, Keyspace, Result, Slice};
@@ -169,17 +169,19 @@ impl<'a> Batch<'a> {
 
     fn release(&mut self, number: u64, deposit: &Deposit, account: Key) -> Result<()> {
         let key = held_number_key(&deposit.outpoint);
-        let (old_number, named) = match self.get(&key)? {
+        // The release of dust that was only counted does not name its address.
+        let (old_number, named, address) = match self.get(&key)? {
             Some(old_number) => {
                 let held = self.bytes(&DepositList::All.key(old_number))?.expect("it has a number");
-                (old_number, DepositRecord::decode(&held).deposit.account)
+                let held = DepositRecord::decode(&held).deposit;
+                (old_number, held.account, held.number)
             }
-            None => (self.place_unseen_dust(number, account)?, Some(account)),
+            None => (self.place_unseen_dust(number, account)?, Some(account), deposit.number),
         };
         self.changes.extend([(key, None), (DepositList::Held.key(old_number), None)]);
         self.changes.extend(named.map(|named| (DepositList::Of(named).key(old_number), None)));
         for (number, is_old_place) in [(old_number, true), (number, false)] {
-            let deposit = Deposit { account: Some(account), ..deposit.clone() };
+            let deposit = Deposit { account: Some(account), number: address, ..deposit.clone() };
             self.put_deposit(
                 number,
                 &DepositRecord { deposit, held: None, release: Some(Release { named, is_old_place }) },
@@ -196,7 +198,7 @@ impl<'a> Batch<'a> {
         for list in [None, Some(account)] {
             self.put([unseen_dust_of(list), release.to_be_bytes().into()].concat(), &());
         }
-        Ok(Place::end_of(Position(0)).number() / 2 + earlier)
+        Ok(unseen_dust_places().start + earlier)
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>> {

@@ -161,14 +161,48 @@ async fn the_descriptors_cover_counted_dust() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "no descriptor covers it")]
-async fn known_bug_481_a_restored_gateway_covers_older_dust() {
-    let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await.unwrap();
-    let owner = AccountName(bank.devnet.depositors().unwrap().account(1));
-    let (key, _) = pay_counted_dust(&bank, owner).await.unwrap();
-    restore_g2(&bank).await.unwrap();
-    let descriptors = bank.gateways[1].descriptors().await.unwrap().items;
-    assert!(descriptors.iter().any(|it| it.starts_with(&format!("rawtr({key})"))), "no descriptor covers it");
+async fn descriptors_that_may_miss_older_dust_are_not_called_whole() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await?;
+    let (key, _) = pay_counted_dust(&bank, AccountName(bank.devnet.depositors()?.account(1))).await?;
+    restore_g2(&bank).await?;
+    let uncovered =
+        eventually("descriptors", async || bank.gateways[1].descriptors().await.ok()).await?.uncovered;
+    assert_eq!((uncovered.count, uncovered.amount), (1, Amount::from_sat(330)));
+    let list = async |gateways| run(&bank, gateways, "list descriptors").await.ok();
+    assert!(eventually("a list", async || list(&["g2"]).await).await?.contains("INCOMPLETE"));
+    let whole = async || list(&["g2", "g1"]).await.filter(|it| !it.contains("INCOMPLETE"));
+    assert!(eventually("a whole list", whole).await?.contains(&format!("rawtr({key})")));
+    Ok(())
+}
+
+/// It cannot catch up while too few members run.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_has_just_started_names_no_position() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("snapshot_interval", 20)).await?;
+    let snapshots = bank.devnet.data_dir("g2").join("snapshots");
+    eventually("snapshots", async || (std::fs::read_dir(&snapshots).ok()?.count() > 1).then_some(())).await?;
+    let shown = bank.level(1).await?.status().await?.position.0;
+    let position = async |path| {
+        let answer = async || get(&bank, "g2", path).await.ok().filter(|it| it.get("code").is_none());
+        anyhow::Ok(eventually(path, answer).await?["position"].as_u64().expect("it has one"))
+    };
+    let paths = ["overview", "replicas", "alarms?allow_old=true"];
+    for node in ["g2", "s1", "s2"] {
+        bank.devnet.stop(node).await?;
+    }
+    bank.devnet.start("g2").await?;
+    for path in paths {
+        assert_eq!(position(path).await?, 0, "{path}");
+    }
+    assert_eq!(get(&bank, "g2", "status").await?["position"], 0);
+    for node in ["s1", "s2"] {
+        bank.devnet.start(node).await?;
+    }
+    bank.devnet.await_ready("g2").await?;
+    for path in paths {
+        assert!(position(path).await? >= shown, "{path}");
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,268 @@
+//! What gateways with all or part of the past say of a real state machine's log.
+
+use std::sync::Arc;
+
+use bitcoin::OutPoint;
+use client::api::{Deposit, DepositQuery, Found, Problem, SearchQuery};
+use federation::{
+    AddressNumber, Entry, Epoch, Event, Key, Params, Position, Request, State,
+    addresses::opening_script,
+    books::Tally,
+    dust::{Dust, MAX_RECORDED},
+    governance::Action,
+};
+use follower::Update;
+use tempfile::TempDir;
+
+use super::{descriptors, reads::page_of_deposits, search};
+use crate::{
+    index::{Index, Start},
+    view::View,
+    waits::WaitHistory,
+    world::{BTC, World, hash_at, sats},
+};
+
+const DUST: u64 = 330;
+
+struct Gateway {
+    state: State,
+    index: Index,
+    _folder: TempDir,
+}
+
+impl Gateway {
+    /// One that starts from a snapshot of this state.
+    fn after(state: &State) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut index = Index::open(folder.path()).unwrap();
+        index.begin_after(state).unwrap();
+        Self { state: state.clone(), index, _folder: folder }
+    }
+
+    fn whole(world: &World) -> Self {
+        let genesis = federation::Genesis::parse(&world.genesis).unwrap();
+        let file = genesis.charter.balances.as_ref().unwrap();
+        let accounts = federation::accounts::Accounts::opening(file, &world.balances[..]).unwrap();
+        Self::after(&State::new(&genesis, accounts))
+    }
+
+    /// Reads the rest of the log.
+    fn view(&mut self, world: &World) -> View {
+        for (time, bytes) in &world.log[self.state.position().0 as usize..] {
+            let entries = Vec::from_iter(bytes.iter().map(|it| Entry::open(it, self.state.id()).unwrap()));
+            let hash = hash_at(*time);
+            let events = self.state.apply(&hash, *time, federation::volume::size_of(bytes), &entries);
+            let state = Arc::new(self.state.clone());
+            let update = Update { state, hash, events, caught_up: true, may_sign: false, confirmed: true };
+            self.index.take(&update).unwrap();
+        }
+        assert_eq!(self.state.books(), world.state.books());
+        View { state: Arc::new(self.state.clone()), index: self.index.snapshot(), started: true }
+    }
+
+    fn prune(&mut self, position: Position) {
+        self.index.begin_at(Start { position, ..self.index.snapshot().start() }).unwrap();
+        self.index.sweeper().sweep(&self.index.snapshot()).unwrap();
+    }
+}
+
+/// A world in which all further dust is only counted, and the key of its one numbered address.
+fn flooded() -> (World, Key) {
+    let mut world = World::funded(Params::default(), &[150_000; 40]);
+    let script = opening_script(&world.account());
+    let max_fee = Some(world.state.quote(sats(0), &script).max_fee);
+    let opening = Request { max_fee, script, ..world.request(0) };
+    assert!(matches!(world.ask(&opening), Some(Event::AddressOpened { .. })));
+    world.advance(2);
+    world.pay(&world.address(0), &[DUST; MAX_RECORDED], None);
+    world.settle();
+    let numbered = world.state.active().unwrap().group_key.at(AddressNumber(1)).unwrap();
+    (world, numbered)
+}
+
+fn pay(world: &mut World, key: Key, amount: u64) -> OutPoint {
+    let outpoint = world.pay(&key.script(), &[amount], None);
+    world.settle();
+    outpoint
+}
+
+fn release_dust(world: &mut World, outpoint: OutPoint) {
+    let height = world.events.iter().find_map(|event| match event {
+        Event::DepositHeld { deposit, .. } if deposit.outpoint == outpoint => Some(deposit.height),
+        _ => None,
+    });
+    let (height, account) = (height.unwrap(), world.account());
+    world.vote(Action::ReleaseDust(vec![Dust {
+        outpoint,
+        amount: sats(DUST),
+        epoch: Epoch(0),
+        height,
+        account,
+    }]));
+}
+
+fn listed(view: &View, outpoint: OutPoint) -> Deposit {
+    let query = DepositQuery { txid: Some(outpoint.txid), ..DepositQuery::default() };
+    page_of_deposits(view, &query, 1).unwrap().items.remove(0)
+}
+
+fn covers(view: &View, key: Key) -> bool {
+    descriptors::all(view).items.iter().any(|it| it.starts_with(&format!("rawtr({key})")))
+}
+
+/// Reads a search to its end, one result at a time. Gives whether each deposit is released, and the cursor.
+fn find(view: &View, q: &impl ToString, mut after: Option<String>) -> Result<(Vec<bool>, String), Problem> {
+    let mut found = Vec::new();
+    loop {
+        let page = search::page(view, &SearchQuery { q: q.to_string(), after, limit: Some(1) })?;
+        match &page.items[..] {
+            [] => return Ok((found, page.next)),
+            [Found::Deposit(deposit)] => found.push(deposit.released),
+            other => panic!("{other:?}"),
+        }
+        after = Some(page.next);
+    }
+}
+
+/// Starts a rotation, and gives its key once that is being proven.
+fn prove_a_new_key(world: &mut World) -> Key {
+    world.vote(world.rotation(4..8));
+    world.play_phase();
+    world.play_phase();
+    world.ceremony().key().unwrap().output_key().into()
+}
+
+#[test]
+fn descriptors_say_how_much_counted_dust_they_may_miss() {
+    let (mut world, numbered) = flooded();
+    let older = pay(&mut world, numbered, DUST);
+    let (mut whole, mut restored) = (Gateway::whole(&world), Gateway::after(&world.state));
+    let (start, common) = (world.state.position(), world.state.active().unwrap().group_key);
+    pay(&mut world, common, DUST + 1);
+    let missed = |view: View| {
+        let all = descriptors::all(&view);
+        (all.uncovered, all.history_after)
+    };
+    let nothing = (Tally::default(), Position(0));
+    assert_eq!(missed(restored.view(&world)), (Tally { count: 1, amount: sats(DUST) }, start));
+    assert_eq!(missed(whole.view(&world)), nothing);
+    whole.prune(start);
+    assert!(covers(&whole.view(&world), numbered));
+    assert_eq!(missed(whole.view(&world)), nothing);
+    release_dust(&mut world, older);
+    assert_eq!(missed(restored.view(&world)), nothing);
+}
+
+#[test]
+fn counted_dust_under_a_new_key_is_covered_while_that_is_proven_and_lost_once_it_has_aborted() {
+    let (mut world, _) = flooded();
+    let mut gateway = Gateway::whole(&world);
+    let aborted = prove_a_new_key(&mut world);
+    let before = pay(&mut world, aborted, DUST);
+    assert!(!listed(&gateway.view(&world), before).lost);
+    assert!(covers(&gateway.view(&world), aborted), "no descriptor covers it");
+    world.vote(Action::Abort);
+    assert!(listed(&gateway.view(&world), before).lost, "it is not marked");
+
+    let next = prove_a_new_key(&mut world);
+    let sound = pay(&mut world, next, DUST);
+    let view = gateway.view(&world);
+    assert_eq!([before, sound].map(|it| listed(&view, it).lost), [true, false]);
+    assert_eq!([aborted, next].map(|key| covers(&view, key)), [false, true]);
+
+    world.finish_ceremony();
+    let after = pay(&mut world, aborted, DUST);
+    let view = gateway.view(&world);
+    let marks = [before, sound, after].map(|it| listed(&view, it)).map(|it| (it.lost, it.releasable));
+    assert_eq!(marks, [(true, false), (false, true), (true, false)]);
+}
+
+#[test]
+fn a_search_finds_what_was_held_where_the_history_begins() {
+    let (mut world, numbered) = flooded();
+    let (recorded, counted) = (pay(&mut world, numbered, 5_000), pay(&mut world, numbered, DUST));
+    let (mut whole, mut restored) = (Gateway::whole(&world), Gateway::after(&world.state));
+    let (start, address) = (world.state.position(), world.state.address(&numbered));
+    pay(&mut world, numbered, 6_000);
+    let (found, early) = find(&restored.view(&world), &counted.txid, None).unwrap();
+    assert_eq!(found, [false; 0]);
+
+    world.vote(Action::Release(vec![(recorded, world.account())]));
+    release_dust(&mut world, counted);
+    whole.view(&world);
+    whole.prune(start);
+    let (pruned, restored) = (whole.view(&world), restored.view(&world));
+    for view in [&pruned, &restored] {
+        for outpoint in [recorded, counted] {
+            assert_eq!(find(view, &outpoint.txid, None).unwrap().0, [true]);
+        }
+    }
+    assert_eq!(find(&pruned, &address, None).unwrap().0, [true, true, false]);
+    assert_eq!(find(&restored, &address, None).unwrap().0, [true, false]);
+    assert_eq!(find(&restored, &counted.txid, Some(early.clone())).unwrap_err().code, "archived");
+    assert_eq!(find(&restored, &recorded.txid, Some(early)).unwrap().0, [false; 0]);
+}
+
+#[test]
+fn released_dust_keeps_the_number_of_its_address() {
+    let (mut world, numbered) = flooded();
+    let dust = pay(&mut world, numbered, DUST);
+    release_dust(&mut world, dust);
+    assert_eq!(listed(&Gateway::whole(&world).view(&world), dust).number, AddressNumber(1));
+}
+
+#[test]
+fn a_cursor_among_the_deposits_that_pruning_kept_skips_no_released_dust() {
+    let (mut world, numbered) = flooded();
+    let dust = pay(&mut world, numbered, DUST);
+    let mut gateway = Gateway::after(&world.state);
+    for _ in 0..2 {
+        pay(&mut world, numbered, 5_000);
+    }
+    let start = world.state.position();
+    world.step();
+    gateway.view(&world);
+    gateway.prune(start);
+    let page = |view: &View, after, size| {
+        page_of_deposits(view, &DepositQuery { after, ..DepositQuery::default() }, size)
+    };
+    let early = page(&gateway.view(&world), None, MAX_RECORDED + 1).unwrap().next;
+    assert_eq!(page(&gateway.view(&world), Some(early.clone()), 9).unwrap().items.len(), 1);
+
+    release_dust(&mut world, dust);
+    let view = gateway.view(&world);
+    assert!(page(&view, Some(early), 9).is_err_and(|it| it.code == "archived"), "the dust is skipped");
+    let anew = page(&view, None, MAX_RECORDED + 2).unwrap();
+    assert!(anew.items[MAX_RECORDED].released);
+    assert_eq!(page(&view, Some(anew.next), 9).unwrap().items.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the dust is skipped")]
+fn known_bug_621_a_restored_gateways_cursor_skips_no_released_dust_at_a_whole_one() {
+    let (mut world, numbered) = flooded();
+    let dust = pay(&mut world, numbered, DUST);
+    let restored = Gateway::after(&world.state).view(&world);
+    let query = DepositQuery { txid: Some(dust.txid), ..DepositQuery::default() };
+    let query = DepositQuery { after: Some(page_of_deposits(&restored, &query, 9).unwrap().next), ..query };
+    release_dust(&mut world, dust);
+    let page = page_of_deposits(&Gateway::whole(&world).view(&world), &query, 9);
+    assert!(!page.is_ok_and(|it| it.items.is_empty()), "the dust is skipped");
+}
+
+#[test]
+fn after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it() {
+    for is_taken in [true, false] {
+        let mut world = World::funded(Params::default(), &[BTC; 4]);
+        world.unsigned.extend((!is_taken).then_some(Epoch(0)));
+        world.withdraw(50_000);
+        world.wait(5_000);
+        world.report();
+        assert_eq!(world.count(|event| matches!(event, Event::Broadcast { .. })), usize::from(is_taken));
+        let txid = world.planned().rfind(|it| it.is_payout()).unwrap().txid;
+        world.vote(Action::Pass { txid });
+        world.report();
+        let View { state, index, .. } = Gateway::whole(&world).view(&world);
+        assert_eq!(WaitHistory::resume(&state, &index).show(&state, true).waiting, u64::from(!is_taken));
+    }
+}
