@@ -225,7 +225,7 @@ fn a_sponsor_whose_node_is_on_another_branch_says_so() {
     report.replacement = town.ledger.chain().at(agreed).map(|block| block.hash());
     for member in 0..3 {
         assert!(town.step(0).is_node_astray, "{member} of 4 members are not most");
-        town.world.say(member, federation::Statement::Report(report.clone().into()));
+        town.world.say(member, federation::Statement::Report(report.clone()));
         town.world.step();
     }
     assert!(!town.step(0).is_node_astray);
