@@ -10,9 +10,11 @@
 
 **Fix.** It begins with those that wait in the snapshot's state, and takes their times from its index (`WaitHistory::resume`).
 
-**Tests.** `a_restarted_gateway_knows_which_withdrawals_still_wait` failed before.
+A passed payout used to count as waiting after every restart. The index now says whether the ledger took it.
 
-**Cost.** One look in the index for each, at a start. A withdrawal that was accepted before the gateway's bookmark counts its wait from the bookmark. After a restart, a payout that the custodians have let others pass counts as waiting until it settles, even if the ledger once took it.
+**Tests.** `after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it`. `a_restarted_gateway_knows_which_withdrawals_still_wait` failed before.
+
+**Cost.** One look in the index for each, at a start. A withdrawal that was accepted before the gateway's bookmark counts its wait from the bookmark. So does one whose payout the ledger took before that bookmark, if the custodians have let others pass it: the state does not record that it was taken.
 
 **What failed.** Nothing.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Nothing can activate such a key, so the abort forfeits it. Its deposits are listed as held and `lost`.
 
-**Left.** Dust there that is only counted is in the total `lost`, but its rows in a gateway's list are not marked.
+Dust there that is only counted has no record of its key. A gateway works that out from when it was paid and from the keys' totals, marks it `lost`, and does not call it `releasable`.
 
-**Test.** `what_is_paid_to_a_new_key_is_owed_while_that_is_being_proven_and_lost_once_it_has_aborted`.
+**Left.** If such dust settles during a later ceremony for the same epoch, and both keys have counted dust, the gateway cannot tell which was paid, and does not mark it.
+
+**Tests.** `counted_dust_under_a_new_key_is_covered_while_that_is_proven_and_lost_once_it_has_aborted`, and `what_is_paid_to_a_new_key_is_owed_while_that_is_being_proven_and_lost_once_it_has_aborted`.

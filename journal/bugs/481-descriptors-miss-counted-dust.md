@@ -1,6 +1,6 @@
 # 481. The descriptors miss counted dust
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a tester of the clients (G11), at `3033b191`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The descriptors came from the state alone, which has only the totals of such dust.
 
-**Fix.** The index's held deposits are added. **Left:** a gateway that started from a trusted snapshot cannot know where older counted dust lies. It could say `archived`, but then anyone could take the descriptors from every restored gateway for good, with 330,000 sat. Counted dust under a key that never became an epoch's is not covered either.
+**Fix.** The index's held deposits are added, also those under a key that is being proven. A gateway that started from a trusted snapshot cannot know where older counted dust lies, so its answer gives that dust's total as `uncovered`. The client then asks the other gateways, and `list descriptors` says `INCOMPLETE` if none has it. See [entry 113](../113-what-a-gateway-does-not-know.md).
 
-**Test.** `the_descriptors_cover_counted_dust`, and `known_bug_481_a_restored_gateway_covers_older_dust` for what is left.
+**Tests.** `the_descriptors_cover_counted_dust`, `descriptors_say_how_much_counted_dust_they_may_miss`, and `descriptors_that_may_miss_older_dust_are_not_called_whole`, which replaces the expected failure. That one demanded the descriptor itself, and the new one demands the exact amount, and the descriptor from another gateway.
 
-**Cost.** While any dust is only counted, each call reads every held deposit.
+**Cost.** While any dust is only counted, each call reads every held deposit. A program must read `uncovered`.

@@ -10,8 +10,10 @@
 
 **Fix.** Every cursor without a `status` that would cross such a release gets `archived`, since the gateway cannot tell whether its reader has met the dust elsewhere. A walk that begins after the release has met it. Its cursors say so, and go on.
 
-**Left,** without a test. `search` there does not find the release of a deposit from before `history_after`. By reading, a reader also misses the dust if it takes a restored gateway's cursor to a full one, or if a restored gateway has pruned too and the cursor is among the deposits that pruning kept. `status=credited` skips nothing.
+A search by txid or address now begins with the deposits that were held where the history does, so it finds them, released or not. A cursor among the deposits that pruning kept also says which release it has met.
 
-**Test.** `a_restored_gateway_repeats_and_skips_no_dust_that_is_released`. It used to demand an empty page for a full gateway's cursor, which looks the same as one that would skip.
+**Left.** A reader that takes a restored gateway's cursor to a full one does not meet that older dust when it is released. Its first page had a `history_after`, and `status=credited` skips nothing: `known_bug_621_a_restored_gateways_cursor_skips_no_released_dust_at_a_whole_one`. A search by address cannot find dust whose address the gateway never saw.
 
-**Cost.** After such a release, readers without a `status` must start again at that gateway.
+**Tests.** `a_search_finds_what_was_held_where_the_history_begins`, `a_cursor_among_the_deposits_that_pruning_kept_skips_no_released_dust`, and `a_restored_gateway_repeats_and_skips_no_dust_that_is_released`. The last used to demand an empty page for a full gateway's cursor, which looks the same as one that would skip.
+
+**Cost.** After such a release, readers without a `status` must start again at that gateway. A search by address there reads the deposits that were held at its start.

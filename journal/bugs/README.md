@@ -85,7 +85,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 77 | [Two commands never ended](77-two-commands-never-end.md) | fixed | A change of the rules: the end of a volume closes its other amendments. |
 | 78 | [An upgrade beside one dead replica could stop the log](78-an-upgrade-beside-a-dead-replica.md) | fixed | A stop takes one or two more syncs of the disk. |
 | 79 | [A gateway whose index had lost its journal called paid withdrawals expired](79-an-index-without-its-journal.md) | fixed | We depend on the format of one more of the store's files. The start after a failed write reads the whole index. |
-| 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Reports have a new field. |
+| 80 | [Margins count a signer whose ledger node is on another network](80-a-ledger-node-on-another-network.md) | fixed | Reports have a new field. One more call after each answer of the node. |
 | 81 | [A damaged request file made the client call a paid request unpaid](81-a-damaged-request-file.md) | fixed | Nothing. |
 | 82 | [A liar could show the replaced address beside an honest gateway](82-a-replaced-address-beside-an-honest-gateway.md) | fixed | A liar that names another address can delay or withhold the answer of `account deposit`. The rule needs the depositor's clock to be neither behind nor ahead. |
 | 83 | [`account withdraw` gave up when its gateway was catching up for a moment](83-a-quote-was-asked-for-only-once.md) | fixed | With a log that stands still, a quote fails only after `--patience`. While a gateway gives no quote, the client signs at least 200,000 sat. One that is catching up delays a request by 10 s or more. |
@@ -133,7 +133,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 125 | [An upgrade waited for a dead committee](125-an-upgrade-waited-for-a-dead-committee.md) | fixed | None. |
 | 126 | [Whoever dripped blocks set the pace of a recovery](126-a-dripping-holder-set-the-pace.md) | fixed | A lone signer gives blocks back a little more slowly. |
 | 127 | [A sponsor's wallet could stay locked in a sweep's child](127-a-wallet-locked-in-a-sweeps-child.md) | fixed | Taking the coins back costs that child's fee. |
-| 128 | [A sponsor on a stalled ledger node said that it was ready](128-a-sponsor-on-a-stalled-node.md) | fixed | None. |
+| 128 | [A sponsor on a stalled ledger node said that it was ready](128-a-sponsor-on-a-stalled-node.md) | fixed | One more call to the node in each step. |
 | 129 | [Without estimates, a refused payout gets no child](129-no-estimates-and-a-high-floor.md) | fixed | Without estimates, the rate stays at the highest floor, and each rise restarts the wait of the alert. |
 | 130 | [A devnet took a node that starts anew for dead](130-a-node-that-starts-anew-is-taken-for-dead.md) | fixed | None to the system. |
 | 133 | [A signer never fetched a rotten record again](133-rotten-records.md) | fixed | A signer reads its records in the background, at 8 MB/s. |
@@ -268,7 +268,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 478 | [The example bridge's books stay wrong, and it fails orders that would be payable](478-the-bridge-keeps-a-cursor-without-the-past.md) | fixed | An order that will fail can wait for an earlier one first. |
 | 479 | [A dead gateway hides a quote's refusal, and a deposit's fee](479-a-dead-gateway-hides-a-refusal.md) | fixed | While the honest gateways are down, a liar can end the wait for a quote. Nothing is signed then. |
 | 480 | [A restored gateway lists released dust twice](480-released-dust-is-listed-twice.md) | fixed | See 621. |
-| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
+| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | fixed | While any dust is only counted, each call reads every held deposit. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |
@@ -277,6 +277,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
 | 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | partly fixed | After such a release, readers without a `status` must start again at that gateway. |
+| 670 | [Released dust lost the number of its address](670-released-dust-lost-its-address.md) | fixed | None. |
+| 671 | [A gateway's position went back after a start](671-a-position-went-back-after-a-start.md) | fixed | Until it has caught up, its answers do not show how far it is. |
 | 622 | [`account deposit --genesis --amount` showed another federation's fee](622-another-federations-deposit-fee.md) | fixed | One more call. |
 | 623 | [The example bridge kept a payable order waiting](623-the-bridge-kept-a-payable-order-waiting.md) | fixed | Two calls at each step for a waiting order. |
 | 624 | [A hanging archive that was put right was never read again](624-a-hung-archive-was-never-read-again.md) | fixed for a file that hangs | One more thread while a file is read, and one for each file that hangs. |

@@ -40,8 +40,8 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | K6 | `may-leave` counts a signer that has just died | Fixed ([565](565-may-leave-counted-a-dead-signer.md)): `lab/gateway-checks/blame.py` |
 | 60, 72, 75, 84 | Margins and checks overlook a stuck Bitcoin node, a flapping link, a newcomer's cut link, a wrong clock, or a hung replica on a slow log | Open ([60](60-margins-count-a-dead-ledger-node.md), [72](72-a-cut-link-between-replicas.md), [75](75-new-replicas-with-wrong-clocks.md), [84](84-a-slow-log-is-never-live.md)) |
 | 313 | `config check` only warns of a stalled log in the first segment | Open ([313](313-the-last-founder-cannot-join.md)) |
-| 128 | A sponsor on another branch of the same height says that it is ready | Open ([128](128-a-sponsor-on-a-stalled-node.md)) |
-| 80 | A signer reports from a Bitcoin node that was swapped for another chain's | Open ([80](80-a-ledger-node-on-another-network.md)) |
+| 128 | A sponsor on another branch of the same height says that it is ready | Fixed ([128](128-a-sponsor-on-a-stalled-node.md)): `a_sponsor_whose_node_is_on_another_branch_says_so` |
+| 80 | A signer reports from a Bitcoin node that was swapped for another chain's | Fixed for another network ([80](80-a-ledger-node-on-another-network.md)): `no_answer_is_taken_from_a_node_on_another_network`. Another chain of the same name looks like a deep reorganisation, and only costs that member its place in the margins |
 | 233 † | No vote writes off a move that a theft has killed | Fixed ([233](233-one-theft-froze-a-whole-move.md)): `a_vote_writes_off_a_move_that_is_not_mined_and_it_counts_once_if_it_is_after_all` |
 | 26, 58 | Keys of a past or aborted committee forge proofs | Narrowed ([420](420-a-former-threshold-proved-a-decision.md), [421](421-approvals-that-carried-nothing.md)), and open ([26](26-old-keys-forge-proofs.md)): `known_bug_26_the_keys_of_a_retired_committee_prove_no_address`. [No check can save](../103-whose-signatures-a-proof-needs.md#what-no-check-can-save) a client that knows only the genesis file and hears only liars |
 | 52d † | A wiped signer believes an invented history | Open ([52](52-when-an-assumption-fails.md)): `known_bug_52_old_custodian_keys_and_lying_replicas_forge_no_history` |
@@ -49,11 +49,11 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 110, 114 † | An audit only warns of blocks that it cannot compare, and a false copy of a spent coin is believed | Open ([110](110-a-deposit-left-out-of-a-block.md), [114](114-one-coin-counted-many-times.md)) |
 | 59 † | Between a deep reorganisation and the halt, a gateway says `orphaned: false` | Open ([59](59-wrong-answers-after-a-deep-reorganisation.md)) |
 | 96 † | Beyond `reorg_memory_blocks`, a mined payout is called evicted | Open ([96](96-a-mined-payout-shown-as-evicted.md)) |
-| 29 | `evicted` stays shown while most members cannot look | Open ([29](29-a-carried-amendment-was-reported-as-refused.md)) |
-| 109 | After a restart, a gateway counts a passed payout as waiting | Open ([109](109-waits-after-a-restart.md)) |
+| 29 | `evicted` stays shown while most members cannot look | Open ([29](29-a-carried-amendment-was-reported-as-refused.md)). To say "unknown", reports need a new format |
+| 109 | After a restart, a gateway counts a passed payout as waiting | Fixed ([109](109-waits-after-a-restart.md)): `after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it`. A gateway whose history begins after the broadcast still counts it |
 | 221 | `503 overloaded` comes a little early | Open ([221](221-an-answered-request-counted-twice.md)) |
-| 234b | Counted dust under an aborted key is not marked `lost` | Open ([234](234-coins-burnt-at-an-aborted-key.md)) |
-| K7 | A gateway that has just started gives a `position` that goes back, in three views | Open |
+| 234b | Counted dust under an aborted key is not marked `lost` | Partly fixed ([234](234-coins-burnt-at-an-aborted-key.md)): `counted_dust_under_a_new_key_is_covered_while_that_is_proven_and_lost_once_it_has_aborted`. Dust that settles during the next ceremony can stay unmarked |
+| K7 | A gateway that has just started gives a `position` that goes back, in three views | Fixed ([671](671-a-position-went-back-after-a-start.md)): `a_gateway_that_has_just_started_names_no_position` |
 | 231 † | An audit passes or fails on unconfirmed blocks | Partly fixed: a live one fails when the members do not confirm its log ([538](538-an-audit-of-a-dropped-branch.md)). An export's does not ask them |
 | 62 | The trial of a release passes if a binary changes meanwhile | Open ([62](62-the-trial-of-a-release.md)) |
 | 108, K8 | Lists, balances and progress have no proof | Open ([108](108-a-part-of-a-list-passed-for-the-whole.md)). Another federation's balance is now refused ([477](477-another-federations-balance.md)) |
