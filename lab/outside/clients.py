@@ -57,6 +57,7 @@ async def ask_head(replica, namespace, patience_s):
 
 class Clients:
     kinds = KINDS
+    is_first_volume_kept = True
 
     def __init__(self, net, seed, lifetime_s):
         self.net, self.lifetime_ms = net, lifetime_s * 1000
@@ -167,7 +168,8 @@ class Clients:
             namespace = self.net.namespaces[-1]
             with contextlib.suppress(OSError, EOFError):
                 frame, row = await ask_head(replica, namespace, 5)
-                if self.net.namespaces[0] == namespace or frame[0] != 0x85:  # It may yet lack a later volume.
+                is_held = self.is_first_volume_kept and self.net.namespaces[0] == namespace
+                if is_held or frame[0] != 0x85:  # It may yet lack a later volume.
                     self.net.record("head", **row)
             await asyncio.sleep(0.2)
 

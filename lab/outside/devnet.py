@@ -59,7 +59,7 @@ class Devnet:
 
     def __init__(self, binary, folder, http, record):
         self.binary, self.folder, self.http, self.record = binary, Path(folder), http, record
-        self.processes, self.locks = {}, []
+        self.processes, self.locks, self.environments = {}, [], {}
 
     async def custody(self, *words, kind="command", patience_s=None):
         sent, words = now_ms(), [str(word) for word in words]
@@ -115,7 +115,7 @@ class Devnet:
     def spawn(self, name, words, group=None):
         with open(self.folder / f"{name}.log", "ab") as log:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            return subprocess.Popen([self.binary, *words], cwd=self.folder, group=group, **streams)
+            return subprocess.Popen([self.binary, *words], cwd=self.folder, group=group, env=self.environments.get(name), **streams)
 
     def start(self, name):
         self.processes[name] = self.spawn(name, self.nodes[name]["command"])

@@ -22,6 +22,7 @@ class Facts(Record):
     def __init__(self, rows):
         super().__init__(rows)
         self.opening, self.profile, self.is_attached = (self.setup[key] for key in ("opening", "profile", "attached"))
+        self.judges_ends_by_size = self.profile == "rounds"
         self.params = SimpleNamespace(**self.genesis["params"])
         self.events = self.rows["events"][0]["items"]
         self.epochs, self.ceremonies = (self.last(f"/v1/{name}")["items"] for name in ("epochs", "ceremonies"))
@@ -52,7 +53,7 @@ class Facts(Record):
         return sum(volume.base < position for volume in self.volumes[1:])
 
     def params_at(self, position):
-        amendments = (volume.proposal.amendment for volume in self.volumes[1:] if volume.base < position)
+        amendments = (each.proposal.amendment for each in self.volumes[1:] if each.proposal and each.base < position)
         changes = {name: value for amendment in amendments for name, value in amendment.params.items()}
         return SimpleNamespace(**vars(self.params) | changes)
 

@@ -17,6 +17,7 @@ import interface
 import priced
 import promises
 import record
+import rounds
 import scenario
 import tamper
 from storm import falsify, judge, play
@@ -28,6 +29,7 @@ SCENARIOS: dict[str, tuple[type, dict]] = {
     "lean": (hostile.Lean, {"coins": 100, "rate": 10}),
     "priced": (priced.Priced, {"rate": 20, "phase_ms": 4000}),
     "amended": (amended.Amended, {"rate": 25, "phase_ms": 4000}),
+    "rounds": (rounds.Rounds, {"signers": 4, "replace": 1, "rotations": 1, "gateways": 2, "coins": 200, "seconds": 0}),
 }
 STORMS = ("storm", "market", "amnesia", "cut", "heirs", "disks", "calm")
 NOT_TESTED = 77

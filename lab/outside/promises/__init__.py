@@ -16,6 +16,7 @@ PROMISES |= {"Sponsors": sponsors}
 BOOKS = {"Addresses and statements": books}
 BY_PROFILE = {
     "faults": PROMISES | BOOKS | {"Parts": parts},
+    "rounds": PROMISES | BOOKS,
     "hostile": PROMISES | {"A hostile ledger": outsiders, "Solvency": solvency, "Alarms and lists": operators},
     "priced": PROMISES
     | BOOKS
