@@ -136,8 +136,8 @@ class RoundsOfFaults(Faults):
         problems: list[str] = []
 
         async def is_decided() -> bool:
-            exited = [name for name, process in net.processes.items() if process.poll() is not None]
-            problems[:] = [f"{name} has exited: {net.printed(name)[-400:]}" for name in exited] or await lacking()
+            exited = [(name, it.returncode) for name, it in net.processes.items() if it.poll() is not None]
+            problems[:] = [f"{name} exited with {code}: {net.printed(name)[-400:]}" for name, code in exited] or await lacking()
             return bool(exited) or not problems
 
         await poll(is_decided, PATIENCE_S)
