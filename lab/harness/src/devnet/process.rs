@@ -180,14 +180,14 @@ pub(super) fn is_local(node: &Node) -> bool {
 }
 
 fn find<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
-    let mut found = scan(dir, nodes);
+    let mut found = scan(dir, nodes, ProcessesToUpdate::All);
     let is_missed = |node: &&Node| found.iter().all(|(other, _)| other.name != node.name);
     let missed: Vec<&Node> = nodes.iter().copied().filter(is_missed).collect();
     let recorded = (!missed.is_empty()).then(|| Manifest::load(dir).ok()).flatten();
     found.extend(missed.into_iter().filter_map(|node| {
         let pid = recorded.as_ref()?.nodes.iter().find(|it| it.name == node.name)?.pid?;
         Some((node, Pid::from_raw(pid.try_into().ok()?)?))
-            .filter(|(_, pid)| turns_out_to_run(*pid, dir, node))
+            .filter(|(_, pid)| turns_out_to_run(*pid, dir, node) && is_process(*pid))
     }));
     found
 }
@@ -210,11 +210,11 @@ fn is_command_of(node: &Node, line: &[u8]) -> bool {
     line.ends_with((node.command.join("\0") + "\0").as_bytes())
 }
 
-fn scan<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
+fn scan<'a>(dir: &Path, nodes: &[&'a Node], among: ProcessesToUpdate) -> Vec<(&'a Node, Pid)> {
     let wanted = ProcessRefreshKind::nothing().without_tasks();
     let wanted = wanted.with_cmd(UpdateKind::Always).with_cwd(UpdateKind::Always);
     let mut system = System::new().expect("this system lists its processes");
-    system.refresh_processes_specifics(ProcessesToUpdate::All, true, wanted);
+    system.refresh_processes_specifics(among, true, wanted);
     let in_dir = system.processes().values().filter(|process| process.cwd() == Some(dir));
     let identify = |process: &sysinfo::Process| {
         let node = nodes
@@ -222,7 +222,13 @@ fn scan<'a>(dir: &Path, nodes: &[&'a Node]) -> Vec<(&'a Node, Pid)> {
             .find(|node| process.cmd().iter().skip(1).eq(node.command.iter().map(String::as_str)))?;
         Some((*node, Pid::from_raw(process.pid().as_u32() as i32)?))
     };
-    in_dir.filter_map(identify).collect()
+    in_dir.filter_map(identify).filter(|(_, pid)| is_process(*pid)).collect()
+}
+
+/// Between the listing of an id and the look at it, it can pass to a node's thread, which shows that node's command and folder.
+fn is_process(pid: Pid) -> bool {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero()));
+    status.is_ok_and(|status| status.contains(&format!("\nTgid:\t{}\n", pid.as_raw_nonzero())))
 }
 
 fn end(dir: &Path, nodes: &[&Node], signal: Signal) -> Result<usize> {
@@ -255,6 +261,22 @@ fn is_dying(pid: Pid) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// This program stands for the node.
+    #[test]
+    fn a_listed_id_that_has_passed_to_a_nodes_thread_is_not_taken_for_the_node() {
+        let node = serde_json::json!({
+            "name": "s1", "role": "signer", "host": "", "ports": [], "metrics_port": 0, "data_dir": "",
+            "command": Vec::from_iter(std::env::args().skip(1)),
+        });
+        let (node, dir) = (serde_json::from_value(node).unwrap(), std::env::current_dir().unwrap());
+        let look = move || {
+            let listed = [rustix::process::getpid(), rustix::thread::gettid()];
+            let listed = listed.map(|id| sysinfo::Pid::from_u32(id.as_raw_nonzero().get() as u32));
+            Vec::from_iter(scan(&dir, &[&node], ProcessesToUpdate::Some(&listed)).iter().map(|it| it.1))
+        };
+        assert_eq!(std::thread::spawn(look).join().unwrap(), [rustix::process::getpid()]);
+    }
 
     #[test]
     fn a_node_is_found_while_it_executes_itself_anew_and_not_once_it_is_dead() {
