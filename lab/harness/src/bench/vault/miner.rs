@@ -35,6 +35,8 @@ pub(super) struct Miner {
     /// What outbids the best payout that the last block left behind, if that is worth it.
     outbidding: Option<Rate>,
     payments: u64,
+    /// The payments that no block has yet, each with the number of outputs that come before its change.
+    unmined: Vec<(Arc<Tx>, usize)>,
     pruned: Height,
 }
 
@@ -50,6 +52,7 @@ impl Miner {
             last_rise: Height(0),
             outbidding: None,
             payments: 0,
+            unmined: Vec::new(),
             pruned: Height(0),
         }
     }
@@ -77,8 +80,16 @@ impl Miner {
 
     pub(super) fn pay(&mut self, outputs: Vec<TxOut>, now: Timestamp) -> Result<()> {
         self.payments += 1;
-        let paid = self.ledger.pay(self.payments, outputs, now.0 * 1_000);
-        paid.map(drop).map_err(|reason| anyhow!("the ledger refuses a deposit: {reason}"))
+        let (count, paid) = (outputs.len(), self.ledger.pay(self.payments, outputs, now.0 * 1_000));
+        self.unmined.push((paid.map_err(|reason| anyhow!("the ledger refuses a deposit: {reason}"))?, count));
+        Ok(())
+    }
+
+    /// Whoever's payment the mempool has dropped pays again, at today's rate. So the books must come to owe every deposit.
+    fn repeat_lost_payments(&mut self, now: Timestamp) -> Result<()> {
+        let mempool = self.ledger.mempool();
+        let lost = Vec::from_iter(self.unmined.extract_if(.., |(tx, _)| mempool.get(tx.txid).is_none()));
+        lost.into_iter().try_for_each(|(tx, count)| self.pay(tx.output[..count].to_vec(), now))
     }
 
     /// Has a hostile recipient of this payout do what it can to keep the sponsor's children out.
@@ -91,9 +102,10 @@ impl Miner {
         }
     }
 
-    /// Whether the mempool holds anything that pays the federation.
+    /// Whether anything that pays the federation has yet to be mined.
     pub(super) fn has_pending_coins(&self) -> bool {
-        let mut outputs = self.ledger.mempool().entries().flat_map(|entry| &entry.tx.output);
+        let waiting = self.ledger.mempool().entries().map(|entry| &entry.tx);
+        let mut outputs = waiting.chain(self.unmined.iter().map(|(tx, _)| tx)).flat_map(|tx| &tx.output);
         outputs.any(|output| self.scripts.contains(&output.script_pubkey))
     }
 
@@ -117,8 +129,10 @@ impl Miner {
         }
     }
 
-    pub(super) fn mine(&mut self, now: Timestamp) {
+    pub(super) fn mine(&mut self, now: Timestamp) -> Result<()> {
+        self.repeat_lost_payments(now)?;
         let block = self.ledger.mine(now.0 * 1_000);
+        self.unmined.retain(|(tx, _)| self.ledger.chain().height_of(tx.txid).is_none());
         self.ledger.take_submissions();
         for tx in &block.transactions {
             for input in &tx.input {
@@ -141,6 +155,7 @@ impl Miner {
         let payouts = pool.entries().filter(is_payout);
         let best = payouts.map(with_children).max().filter(|rate| *rate <= MOST_OUTBID);
         self.outbidding = best.map(|rate| Rate((rate + 1) * 1_000));
+        Ok(())
     }
 
     /// A quarter's blocks would not fit in memory.

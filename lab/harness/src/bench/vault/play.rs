@@ -367,7 +367,7 @@ impl<'a> World<'a> {
         self.sponsorship.top_up(&mut self.miner, now)?;
         self.clients.note_block(&self.state, now);
 
-        self.miner.mine(now);
+        self.miner.mine(now)?;
         self.meter.mined(
             &self.relayer.take_mined(&self.miner.ledger),
             &self.miner,

@@ -1,8 +1,9 @@
 //! The benchmark's scenarios, scaled down. Virtual time makes their figures exact, so they can be asserted.
 
 use bitcoin::Amount;
+use federation::{Key, Timestamp, settlement::Memo};
 
-use super::{Coins, Figures, Market, Run, Scenario};
+use super::{Coins, Figures, Market, Run, Scenario, miner::Miner};
 
 fn play_flat(scenario: &Scenario, settings: &[(&str, u64)], seed: u64) -> Figures {
     let settings = [("fee_cover_percent", 0), ("fee_patience_blocks", 3)].iter().chain(settings);
@@ -88,4 +89,18 @@ fn without_a_sponsor_a_rise_makes_payouts_late_and_with_one_it_does_not() {
     assert!(with.correct && with.late + with.refused == 0 && with.sponsor_fees > 0, "{with:#?}");
     let without = Scenario { sponsor: Amount::ZERO, ..scenario }.play(&[], 1).unwrap();
     assert!(without.correct && without.late > 0 && without.sponsor_fees == 0, "{without:#?}");
+}
+
+/// Bug 685.
+#[test]
+fn a_deposit_that_the_mempool_evicts_is_paid_again_and_mined_once() {
+    let (mut miner, script, now) =
+        (Miner::new(1_000_000), Key([7; 32]).script(), Timestamp(1_800_000_000_000));
+    miner.scripts.insert(script.clone());
+    miner.deposit(&script, &[50_000], Memo::Reserve, now).unwrap();
+    miner.move_market(&Scenario { market: Market::Jump, ..small(20_000) }, 25);
+    assert_eq!(miner.ledger.mempool().count(), 0);
+    (0..3).for_each(|_| miner.mine(now).unwrap());
+    assert_eq!(Vec::from_iter(miner.coins.values().map(|it| it.to_sat())), [50_000]);
+    assert!(!miner.has_pending_coins());
 }
