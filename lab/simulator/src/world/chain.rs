@@ -13,10 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use super::signers::Pid;
 use crate::time::ms;
 
-/// Mempools forget a transaction after this many blocks' time, which stands for Bitcoin Core's two weeks. Nothing else
-/// ends the wait of one that a reorganisation has returned with descendants.
-const EXPIRY_BLOCKS: u64 = 30;
-/// That is never sooner than the classic faults end, or the founders' own payment could expire.
+/// Mempools never forget a transaction sooner than the classic faults end, or the founders' own payment could expire.
 const LEAST_EXPIRY: Duration = Duration::from_secs(60);
 /// The sponsor's user name at the ledger.
 const SPONSOR: &str = "p1";
@@ -40,8 +37,8 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(params: &Params) -> Self {
-        let mempool_expiry = ms(params.block_interval_ms * EXPIRY_BLOCKS).max(LEAST_EXPIRY);
+    pub fn new(params: &Params, expiry_blocks: u64) -> Self {
+        let mempool_expiry = ms(params.block_interval_ms * expiry_blocks).max(LEAST_EXPIRY);
         let ledger =
             Ledger::new(Limits { block_vbytes: params.block_vbytes, mempool_expiry, ..Limits::default() });
         let genesis = ledger.chain().tip();

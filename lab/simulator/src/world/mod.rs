@@ -59,7 +59,7 @@ impl World {
             signers: Signers::new(scenario.signers()),
             links: Links::default(),
             log: Log::new(State::new(&genesis, opening.clone())),
-            chain: Chain::new(&scenario.params),
+            chain: Chain::new(&scenario.params, scenario.expiry_blocks),
             faults: Faults::default(),
             findings: Findings::default(),
             queue: BTreeMap::new(),
