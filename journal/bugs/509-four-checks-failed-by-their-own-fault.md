@@ -8,10 +8,19 @@
 
 **The profile `lean`** said that a falsified record had passed. The falsification moved a spend to the position at which its coin had settled. On a busy host several blocks settle at one position, so the coin was ripe there, and the record still true. It now moves the spend to just before the coin is ripe, which is the smallest lie. The kept record then fails as it should.
 
-**`rot_in_a_table_does_not_end_the_gateway`** once said that no read had met the rot. It flipped the middle bit of a table, taking that for an event. We first had it read every event too, and it still failed in 4 of about 200 runs. In the three that we kept, the start itself met the rot and rightly rebuilt the index, so the middle is no longer safely among the requests' events. The test now finds such an event by its recipient, and flips one bit there. It then passed in 139 of 140 runs. In the other, the harness gave two process ids for a gateway whose log shows one process. We suspect that a thread had reused the id of a process that the harness had just listed, and have not mended that.
+**`rot_in_a_table_does_not_end_the_gateway`** once said that no read had met the rot. It flipped the middle bit of a table, taking that for an event. We first had it read every event too, and it still failed in 4 of about 200 runs. In the three that we kept, the start itself met the rot and rightly rebuilt the index, so the middle is no longer safely among the requests' events. The test now finds such an event by its recipient, and flips one bit there. It then passed in 139 of 140 runs. In the other, the harness gave two process ids for a gateway whose log shows one process. [Bug 686](686-a-thread-was-taken-for-a-node.md) has the likely cause.
 
 **The dashboard's check of blame** saw s4 called unable. The scene before had just restarted s4, whose first report rightly says so, and its report from before the restart had let the page say "Healthy". That scene now waits for a new report in which s4 is able.
 
 **One run ended with "No space left on device"** while it built, with 19 GB free. [The guide to testing](../../docs/testing.md) now says how much it needs.
+
+**Review.** A second reader, who wrote none of these changes, read their diffs, and found all but one as strict as before.
+
+- The test of rot keeps its 600 requests, its one bit and every assertion. Only the bit's place has changed, and the test still fails unless a read meets it.
+- The check of blame has gained a wait after its scene's last assertion, and lost nothing.
+- `lean` tells a smaller lie, which is stricter.
+- The rival cuts excuse only a replica that could rightly vote.
+- **`cut_without_dave` is weaker:** it used to demand the wait, and now passes any vote. It is not the test of that rule, which the rival cuts still hold.
+- The commit that mended the check of blame also put a hex key after `hex:` in `a_proven_address_comes_with_its_fee_…`, where an `ll1…` name had stood. Its assertion is the same.
 
 **Cost.** Nothing.

@@ -1,6 +1,6 @@
 //! A reorganising miner can delay a payout, but every one is paid in the end (bugs 17 and 94).
 
-use federation::{Params, Planned};
+use federation::{Event, Params, Planned, withdrawals::Deferral};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
@@ -129,7 +129,19 @@ fn undone_generations_are_raised_one_a_block_from_the_oldest() {
         town.world.rotate(4..8);
         town.relay();
         town.advance(20);
-        (0..27).for_each(|_| _ = town.try_to_withdraw(5 * BTC));
+        // The last of these wait, but only because the others have all the coins on their way.
+        let mut deferred = 0;
+        for _ in 0..27 {
+            if town.try_to_withdraw(5 * BTC).is_none() {
+                let free =
+                    town.world.state.books().coins.values().map(|it| it.free.amount.to_sat()).sum::<u64>();
+                assert!(free < 5 * BTC, "a request was not accepted beside {free} sat in free coins");
+                deferred += 1;
+            }
+        }
+        let lacks_coins =
+            |event: &Event| matches!(event, Event::Deferred { reason: Deferral::CoinsInFlight, .. });
+        assert_eq!(town.world.count(lacks_coins), deferred);
         town.relay();
         town.advance(5);
         town.reorganise(fork, 50);
@@ -160,6 +172,9 @@ fn undone_generations_are_raised_one_a_block_from_the_oldest() {
                     || parents(planned).iter().all(|it| height(it.txid) < height(*parent))
             );
         }
+        town.assert_all_is_paid_once();
+        (0..deferred).for_each(|_| _ = town.withdraw(5 * BTC));
+        town.relay();
         town.assert_all_is_paid_once();
     }
 }
