@@ -315,6 +315,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 588 | [A sponsor's own split pinned the payout that had funded it](588-a-sponsors-split-pinned-a-payout.md) | partly fixed | Such a coin is split `confirmation_depth` blocks later. |
 | 589 | [`sponsor drain` to its own address said that nothing was left](589-a-drain-to-itself.md) | fixed | Nothing. |
 | 630 | [Underpaid sweeps stalled handovers that used to end](630-underpaid-sweeps-stalled-handovers.md) | fixed, by undoing their rule | Bugs 10 and 448 stay open for a thin reserve. |
+| 685 | [`bench vault` counted deposits that its mempool had evicted](685-the-year-counted-evicted-deposits.md) | fixed | Nothing. |
+| 686 | [The harness could take a thread for a node](686-a-thread-was-taken-for-a-node.md) | fixed | Nothing. |
 
 ## What the fixes cost together
 

@@ -186,14 +186,14 @@ Does the promise itself allow each? Every "no" is open, unless it says otherwise
 | Row | The easing | Allowed? |
 |---|---|---|
 | L32 | A dead old committee is struck only after its relief | Yes: a dead committee is beyond the adversary. But K12 has no expected failure |
-| L33 | Three lanes keep their files in memory | No: promise L5 holds on slow disks too. Partly made good by `power.py` and `the_log_goes_on_once_it_needs_a_replica_whose_disk_has_long_been_slow`. No chaos run has slow syncs |
+| L33 | Three lanes keep their files in memory | No: promise L5 holds on slow disks too. Partly made good by `power.py` and `the_log_goes_on_once_it_needs_a_replica_whose_disk_has_long_been_slow`. No chaos run has slow syncs. [The rounds](../114-rounds.md) do, but CI does not play them |
 | L34 | Chaos `full` got twice the processors | Yes for the waits, since P4 asks for a free processor. No for the sweep: nothing shows that it ends once the load has |
-| L35, 48e | The simulator's mempools expire after 30 blocks, and not 2,016 | No. It hides bug [94](94-spends-that-a-reorganisation-returns.md), which has its own expected failure |
+| L35, 48e | The simulator's mempools expire after 30 blocks, and not 2,016 | No. It hides bug [94](94-spends-that-a-reorganisation-returns.md), which has its own expected failure. Partly undone: CI plays 500 classic seeds and 300 of `hostile-ledger` with `--real-expiry`, and they pass |
 | L36 | A seed on thin links passes by luck | Yes: promise B13 lets a ceremony abort, and that deadline is shorter than founders give. But the test proves nothing |
 | L37 | Two tests got a grace margin and seasoning | Yes: every network but regtest demands both. See L9 |
-| L38 | Handovers get a top-up, and three tests got vaults that are not reshaped | No for the top-ups: promise B11 needs no operator ([10](10-rises-in-fees-overdraw-the-reserve.md)). Yes for an owner who costs the reserve, and for the split: promise M12 only keeps the reserve above zero |
+| L38 | Handovers get a top-up, and three tests got vaults that are not reshaped | No for the top-ups: promise B11 needs no operator ([10](10-rises-in-fees-overdraw-the-reserve.md), whose expected failure is the strict form). Yes for an owner who costs the reserve, and for the split: promise M12 only keeps the reserve above zero |
 | L39 | A pinned payout may take `fee_patience_blocks` | Yes: that is promise M13 |
-| L40 | A test ignores whether 27 withdrawals after a rotation are accepted | No: promise M14 allows only certain deferrals, and the test looks at none. It does still demand its three generations |
+| L40 | A test ignores whether 27 withdrawals after a rotation are accepted | No, and undone: it allows only `coins_in_flight`, while the free coins are too few, and those withdrawals must be paid when asked for again |
 | L41 | `bench vault` waits 1,500 blocks, funds its sponsor before a block, and has no grace margin | Yes: promise B11 allows 1,008 blocks of patience, and promise M13 assumes a funded sponsor |
 | L42 | `bench growth` loads only after the dust, and the test of leavers has no load | No: promises hold under load, and the first change followed a wait that nobody explained |
 | L43, 48h | A write-off is excused without a look at the patience or the reserve, and so is a late deposit with no move below two handovers' cost | No: both are wider than the rules' own conditions, and the first hides bug [390](390-a-written-off-coin-is-never-swept.md) |
