@@ -421,6 +421,26 @@ async fn settle_a_deposit(bank: &Bank, lie: impl Fn(&mut Summary, &mut Vec<Chunk
     Ok(tip + 1)
 }
 
+/// The same with no lie. The members then confirm the log again, as a pass needs, and do nothing else.
+async fn settle_truly(bank: &Bank) -> Result<u64> {
+    let (devnet, height) = (&bank.devnet, settle_a_deposit(bank, |_, _| {}).await?);
+    for name in devnet.names(harness::Role::Signer) {
+        let folder = devnet.dir().join(&name);
+        let keys = SignerKeys::unlock(folder.join("node.key"), Some(&folder.join("passphrase")))?;
+        let options = follower::Options {
+            data_dir: Some(devnet.data_dir(&name)),
+            anchored: true,
+            identity: Some(keys.identity.into()),
+            ..Default::default()
+        };
+        let mut member = follower::Follower::start(devnet.federation(), options).await?;
+        tokio::spawn(async move { while member.next().await.is_ok() {} });
+    }
+    let is_confirmed = async || Ok(devnet.federation().current_state().await.ok());
+    harness::eventually("the members to confirm the log", is_confirmed).await?;
+    Ok(height)
+}
+
 /// The audit names the block, also if one without a ledger has gone over it first, and again the next time.
 async fn assert_is_found_out(lie: impl Fn(&mut Summary, &mut Vec<Chunk>)) -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
@@ -454,7 +474,7 @@ async fn an_audit_finds_a_block_that_liars_have_invented_in_place_of_a_deposits(
 #[tokio::test(flavor = "multi_thread")]
 async fn an_audit_says_which_blocks_it_cannot_compare_and_reads_no_true_one_twice() -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
-    let (devnet, height) = (&bank.devnet, settle_a_deposit(&bank, |_, _| {}).await?);
+    let (devnet, height) = (&bank.devnet, settle_truly(&bank).await?);
     let block = devnet.ledger().client().get_block_hash(height as u32).await?;
     let pruned = lacking(devnet, block, -1, "Block not available (pruned data)").await?;
     let counts = async |ledger: &str| {
@@ -490,7 +510,7 @@ async fn an_audit_counts_a_coin_once_although_liars_have_reported_it_again() -> 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_last_words_of_an_audit_that_passes_say_what_it_has_not_checked() -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
-    let (devnet, height) = (&bank.devnet, settle_a_deposit(&bank, |_, _| {}).await?);
+    let (devnet, height) = (&bank.devnet, settle_truly(&bank).await?);
     let last_line = async |more: &[&str]| {
         let audit = devnet.custody(&[&["audit", "--genesis", "genesis.toml"], more].concat());
         let output = tokio::process::Command::from(audit).output().await?;
