@@ -90,7 +90,7 @@ impl Tagged {
 }
 
 /// All that a block's hash covers: enough to check a certificate without the entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Header {
     pub height: u64,
     pub timestamp_ms: u64,
@@ -206,7 +206,8 @@ impl Record {
 
     /// The block and its certificate, if it has one of its own.
     pub fn certified(&self) -> Option<Certified> {
-        Some(Certified { height: self.height(), hash: self.hash, certificate: self.certificate.clone()? })
+        let certificate = self.certificate.clone()?;
+        Some(Certified { height: self.height(), hash: self.hash, header: self.header, certificate })
     }
 
     /// The block's height in its own bulletin.

@@ -12,6 +12,7 @@ use tokio::{
 
 use crate::{
     Cluster, Hash, Record,
+    block::Header,
     survey::PATIENCE,
     wire::{self, Connection, Request, Response},
 };
@@ -25,7 +26,7 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(300);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A final block, and the certificate that proves it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Certified {
     /// The block's height.
     pub height: u64,
@@ -33,6 +34,14 @@ pub struct Certified {
     pub hash: Hash,
     /// As on the wire.
     pub certificate: Bytes,
+    pub(crate) header: Header,
+}
+
+impl Certified {
+    /// The request that shows it to a replica.
+    pub(crate) fn show(&self) -> Bytes {
+        Request::Show(Some(self.header), self.certificate.clone()).frame()
+    }
 }
 
 impl Cluster {
@@ -69,8 +78,7 @@ impl Cluster {
         let stuck = |address| async move {
             let (mut link, mut last) = (wire::connect(address, self.namespace).await?, (0, 0));
             loop {
-                timeout(PATIENCE, link.1.write_all(&Request::Show(newest.certificate.clone()).frame()))
-                    .await??;
+                timeout(PATIENCE, link.1.write_all(&newest.show())).await??;
                 // Only an answer shows that the link is alive. A host that has lost power closes nothing.
                 let (head, _) = timeout(PATIENCE, self.ask_head(None, &mut link)).await??;
                 let height = head.certified.map_or(0, |(header, _)| header.height);

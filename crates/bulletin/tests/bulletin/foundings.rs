@@ -1,6 +1,6 @@
 //! Every replica has lost its disk, which looks like a founding. None may begin the log a second time.
 
-use bulletin::{Block, Cluster, block_at};
+use bulletin::{Block, Cluster, Writer, block_at};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -160,4 +160,42 @@ async fn a_quorum_that_has_stopped_for_a_cut_lets_no_emptied_replica_vote() {
     until_it_awaits(&net, 0, "signer s0 (unsure), signer s1 (unsure), signer s2 (unsure)").await;
     sleep(2 * LONG).await;
     assert!((0..4).all(|index| votes_cast(&net, index) == 1), "a replica did not wait");
+}
+
+/// Its certificate has a later view than any of theirs, and a replica that went on from there would never vote.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_spare_that_returns_with_a_dead_branch_takes_no_restarted_replicas_vote() {
+    let mut net = Testnet::new(4);
+    net.add_process([9; 32]);
+    let mut members = Members::of(&mut net);
+    members.start_all(&net.cluster).await;
+    net.start_all();
+    until_all_vote(&net, &[0, 1, 2, 3], 1).await;
+    members.until_caught_up().await;
+    members.stop_all();
+    let (writer, mut dead) = (Writer::new(net.cluster.clone()), 0u64);
+    while dead < 200 {
+        dead = eventually("an append", writer.append(dead.to_be_bytes().to_vec())).await.unwrap();
+    }
+    drop(writer);
+    let mut spare = net.cluster.clone();
+    let address = net.setups[4].config.client_listen.unwrap().to_string();
+    spare.replicas.iter_mut().for_each(|replica| replica.client_address.clone_from(&address));
+    eventually("the spare to have the branch", block_at(spare, dead)).await.unwrap();
+    net.kill_all();
+    for index in 0..4 {
+        wipe(&net, index);
+        net.start(index);
+    }
+    members.start_all(&net.cluster).await;
+    let log = append(&net.cluster).await;
+    members.until_all_have(&log).await;
+    (0..4).for_each(|index| net.kill(index));
+    assert!((log.len() as u64) < dead, "the new branch has outgrown the dead one");
+
+    net.start(4);
+    // A spare shows its certificate once its log has stood still for two seconds.
+    sleep(LONG / 2).await;
+    (0..4).for_each(|index| net.start(index));
+    assert_goes_on_from(&log, &net.cluster, &members).await;
 }

@@ -331,7 +331,7 @@ async fn a_reminder_calls_again_when_a_replica_has_gone_silent() {
     let (mut cluster, listener) =
         (Testnet::new(1).cluster.clone(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     cluster.replicas[0].client_address = listener.local_addr().unwrap().to_string();
-    let block = Certified { height: 1, hash: [1; 32], certificate: vec![2; 100].into() };
+    let block = Certified::default();
     let two_calls = async { (listener.accept().await.unwrap(), listener.accept().await.unwrap()) };
     tokio::select! {
         never = cluster.resupply(&block, || false, |_| tokio::sync::mpsc::channel(1).1) => match never {},

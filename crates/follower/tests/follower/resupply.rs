@@ -18,7 +18,7 @@ use crate::{
     volumes::stop,
 };
 
-const SHOW: u8 = 0x07;
+const SHOW: u8 = 0x12;
 
 /// Gives the last block that the node acted on. It is left with no snapshot, as after a power cut.
 async fn act_and_stop(site: &Site, options: Options) -> Update {
