@@ -53,7 +53,7 @@ class Victim:
         command = [sys.executable, "-B", Path(__file__).with_name("bridge.py"), self.folder, *self.urls]
         self.process = subprocess.Popen(command, env=os.environ | {"NO_PROXY": "127.0.0.1"})
 
-    def kill(self, fault, down_s=0, loses_database=False):
+    def kill(self, fault, down_s=0, loses_database=False, meanwhile=lambda: None):
         with self.lock:
             self.seen[fault] += 1
             assert self.process.poll() is None, "the bridge has crashed"
@@ -61,8 +61,20 @@ class Victim:
             self.process.wait()
             for file in list(self.folder.glob("bridge.db*")) if loses_database else []:
                 file.unlink(missing_ok=True)
+            meanwhile()
             time.sleep(down_s)
             self.start()
+
+    def swap_database(self):
+        """Puts the database aside, and puts back the one that was there."""
+        aside, back = self.folder / "aside", self.folder / "back"
+        aside.mkdir(exist_ok=True)
+        aside.rename(back)
+        aside.mkdir()
+        for source, target in ((self.folder, aside), (back, self.folder)):
+            for file in list(source.glob("bridge.db*")):
+                file.rename(target / file.name)
+        back.rmdir()
 
     def relay(self, gateway, method, path, body):
         """The answer to one call, or None to hang up."""
@@ -83,6 +95,10 @@ class Victim:
             self.seen["quote: " + answer.json()["code"]] += 1
         if fault == "killed before the answer":
             return self.kill(fault)
+        if fault == "database put aside before the answer":
+            assert answer.json()["code"] == "insufficient_balance", answer.text
+            self.held_up.add(json.loads(body)["amount"])
+            return self.kill(fault, meanwhile=self.swap_database)
         if fault == "down until it would have expired":
             return self.kill(fault, LIFETIME_S + 1)
         if fault == "answer lost":
@@ -263,6 +279,7 @@ class Story:
         self.deposit_without_memos(new)
         self.order_too_early()
         self.deposit_for_a_waiting_order(new)
+        self.put_back_an_old_refusal(new)
         self.start_without_the_past()
         self.halt()
         self.order("alice", 0, ends="failed")
@@ -326,6 +343,19 @@ class Story:
         eventually("the payable order", lambda: self.bridge.rows(its_row + "state IN ('accepted', 'paid')"))
         self.bridge.held_up.clear()
         self.await_orders()
+
+    def put_back_an_old_refusal(self, address):
+        """An old database holds a refused request for an order that another request has paid since."""
+        fault = "database put aside before the answer"
+        self.bridge.faults.append(fault)
+        self.order("erin", self.devnet.get(f"accounts/{self.accounts['erin']}")["balance"])
+        eventually("its refusal", lambda: self.bridge.seen[fault])
+        self.await_entry("deposit " + self.deposit("erin", 1_000_000, address))
+        self.bridge.held_up.clear()
+        self.await_orders()
+        self.bridge.kill("old database put back", meanwhile=self.bridge.swap_database)
+        self.await_orders()
+        assert not (self.folder / "failed" / str(len(self.orders) - 1)).exists(), "a paid order has failed"
 
     def start_without_the_past(self):
         """At first no gateway has the lines for the addresses that the bridge has paid for. Only its statement shows them."""
