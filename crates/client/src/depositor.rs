@@ -7,17 +7,18 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use federation::sheets::Fate;
-use federation::{AddressNumber, Amount, Digest, Key, Position, RequestId, Sequence};
+use federation::withdrawals::Refusal;
+use federation::{AddressNumber, Amount, Digest, Key, Position, Request, RequestId, Sequence};
 use futures::{StreamExt, stream::FuturesUnordered};
 use keys::AccountKey;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use service::files;
 use tokio::time::Instant;
 
 use crate::Client;
 use crate::api::{
-    Account, AccountName, Orphaned, Quote, Recipient, RequestKind, SignedRequest, Withdrawal,
-    WithdrawalStatus, script_of,
+    Account, AccountName, Found, Orphaned, Quote, Recipient, RequestKind, SearchQuery, SignedRequest,
+    Withdrawal, WithdrawalStatus, script_of,
 };
 use crate::canvass::{ask_each, unanimous, until_unanimous};
 use crate::trust::Trust;
@@ -134,23 +135,62 @@ impl Withheld {
             let fate = proven::fate(gateways, trust, request, patience).await.map_err(unknown)?;
             return Ok(Receipt::new(request, Some(trust), acceptance(fate)?));
         }
-        let ask = async |gateway: &Client| {
-            let word = gateway.withdrawal(&request.account, request.id).await?;
-            let word = word.context("a gateway knows of no decision")?;
-            let is_ours = (word.account, word.id, word.amount)
-                == (request.account, request.id, request.amount)
-                && word.address.as_ref().is_none_or(|address| *address == request.address);
-            ensure!(is_ours, "a gateway has other contents under its id");
-            Ok(match word.status {
-                WithdrawalStatus::Refused => Err(word.reason.map(|it| it.to_string()).unwrap_or_default()),
-                _ => Ok((word.sequence.context("a gateway names no number")?, word.fee)),
-            })
-        };
+        let ask = async |gateway: &Client| decision(gateway, request).await;
         match until_unanimous(gateways, patience, ask, Clone::clone).await.map_err(unknown)?.remove(0) {
             Ok(accepted) => Ok(Receipt::new(request, None, accepted)),
             Err(reason) => Err(refused_on_trust(reason)),
         }
     }
+}
+
+/// One gateway's word on a request of any kind: its number and its price, or why it was refused.
+async fn decision(gateway: &Client, request: &SignedRequest) -> Result<Result<(Sequence, Amount), String>> {
+    const UNDECIDED: &str = "a gateway knows of no decision";
+    let (ours, payee) = ((request.account, request.id, request.amount), request.address.parse().ok());
+    let payee = payee.map(|AccountName(it)| it);
+    let (is_ours, is_refused, sequence, fee, reason) = match request.kind() {
+        RequestKind::Withdrawal => {
+            let it = gateway.withdrawal(&request.account, request.id).await?.context(UNDECIDED)?;
+            let is_ours = (it.account, it.id, it.amount) == ours
+                && it.address.is_none_or(|address| address == request.address);
+            (is_ours, it.status == WithdrawalStatus::Refused, it.sequence, it.fee, it.reason)
+        }
+        RequestKind::Transfer => {
+            let it = gateway.transfer(&request.account, request.id).await?.context(UNDECIDED)?;
+            let is_ours = (it.account, it.id, it.amount) == ours && Some(it.to) == payee;
+            (is_ours, it.status == WithdrawalStatus::Refused, it.sequence, it.fee, it.reason)
+        }
+        RequestKind::Opening => {
+            let it = decided_opening(gateway, request).await?.context(UNDECIDED)?;
+            let sequence = it.number.map(|number| Sequence(number.0.into()));
+            (it.request.opens() == payee, it.reason.is_some(), sequence, it.fee, it.reason)
+        }
+    };
+    ensure!(is_ours, "a gateway has other contents under its id");
+    if is_refused {
+        return Ok(Err(reason.map(|it| it.to_string()).unwrap_or_default()));
+    }
+    Ok(Ok((sequence.context("a gateway names no number")?, fee)))
+}
+
+/// The fields of the events `address_opened` and `refused`.
+#[derive(Deserialize)]
+struct DecidedOpening {
+    request: Request,
+    number: Option<AddressNumber>,
+    #[serde(default)]
+    fee: Amount,
+    reason: Option<Refusal>,
+}
+
+/// Only a search finds an opening by its id. Other accounts may have used the same id.
+async fn decided_opening(gateway: &Client, request: &SignedRequest) -> Result<Option<DecidedOpening>> {
+    let query = SearchQuery { q: request.id.to_string(), after: None, limit: Some(1_000) };
+    let mut openings = gateway.search(&query).await?.items.into_iter().filter_map(|found| match found {
+        Found::Event(event) => serde_json::from_value::<DecidedOpening>(event.fields.into()).ok(),
+        _ => None,
+    });
+    Ok(openings.find(|it| (it.request.account, it.request.id) == (request.account, request.id)))
 }
 
 /// What the gateways say of a price, and the bound to sign.

@@ -59,6 +59,35 @@ impl Machine {
     }
 }
 
+/// Bug 701.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rerun_under_a_lower_bound_reads_the_fate_of_a_transfer_or_an_opening() -> Result<()> {
+    let bank = Bank::open(Options::quick()).await?;
+    let (machine, gateway) = (Machine::new(&bank)?, bank.level(0).await?.url(0));
+    let other = AccountName(bank.devnet.depositors()?.account(1));
+    let transfer = format!("transfer --to {other} --amount 50000 --request transfer");
+    for line in [transfer, format!("open --for {other} --request opening")] {
+        let receipt = machine.json(&format!("{line} --max-fee 90000"), gateway).await;
+        let rerun = format!("{line} --max-fee 80000 --json");
+        let (succeeded, said) = machine.0.run_patiently(&rerun, "30s", gateway).await;
+        assert!(succeeded && said.contains("is not sent again"), "{said}");
+        assert_eq!(serde_json::Deserializer::from_str(&said).into_iter::<Value>().next().unwrap()?, receipt);
+    }
+    let unpayable = SignedRequest::new(
+        &bank.devnet.federation().genesis.id,
+        &bank.devnet.depositors()?.secret(0),
+        &other,
+        Amount::ZERO,
+        Some(Amount::ONE_SAT),
+    );
+    assert_eq!(verdict(&bank.ask(0, &unpayable).await), "422 fee_too_low");
+    service::files::write(&machine.0.folder.path().join("refused"), "A request.", &unpayable)?;
+    let rerun = format!("open --for {other} --request refused --max-fee 0");
+    let (succeeded, said) = machine.0.run_patiently(&rerun, "30s", gateway).await;
+    assert!(!succeeded && said.contains("refused for good"), "{said}");
+    Ok(())
+}
+
 /// Passes every read on to a gateway, and changes the answer.
 async fn liar(
     honest: &str,
