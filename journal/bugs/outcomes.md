@@ -53,6 +53,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 109 | After a restart, a gateway counts a passed payout as waiting | Fixed ([109](109-waits-after-a-restart.md)): `after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it`. A gateway whose history begins after the broadcast still counts it |
 | 221 | `503 overloaded` comes a little early | Open ([221](221-an-answered-request-counted-twice.md)) |
 | 234b | Counted dust under an aborted key is not marked `lost` | Partly fixed ([234](234-coins-burnt-at-an-aborted-key.md)): `counted_dust_under_a_new_key_is_covered_while_that_is_proven_and_lost_once_it_has_aborted`. Dust that settles during the next ceremony can stay unmarked |
+| 703 | Released counted dust has address number 0 | Partly fixed ([703](703-a-statement-gave-dust-the-common-address.md)). Its event, and the list of a gateway that never saw it, still say 0: `known_bug_703_a_restored_gateway_lists_no_wrong_number_for_released_dust` |
 | K7 | A gateway that has just started gives a `position` that goes back, in three views | Fixed ([671](671-a-position-went-back-after-a-start.md)): `a_gateway_that_has_just_started_names_no_position` |
 | 231 † | An audit passes or fails on unconfirmed blocks | Partly fixed: a live one fails when the members do not confirm its log ([538](538-an-audit-of-a-dropped-branch.md)). An export's does not ask them |
 | 62 | The trial of a release passes if a binary changes meanwhile | Open ([62](62-the-trial-of-a-release.md)) |

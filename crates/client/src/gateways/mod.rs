@@ -341,14 +341,16 @@ impl Client {
         Ok(self.deposits_to_the_end(DepositQuery { status, ..Default::default() }).await?.items)
     }
 
-    /// The last page of this list, with the items of all its pages. It is `caught_up` only if each of them was.
+    /// The last page of this list, with the items of all its pages. They may come from different gateways, so it is
+    /// `caught_up` only if each of them was, and lacks as much of the past as any did.
     pub async fn deposits_to_the_end(&self, mut query: DepositQuery) -> Result<Page<Deposit>, Error> {
-        let (mut items, mut caught_up) = (Vec::new(), true);
+        let (mut items, mut caught_up, mut history_after) = (Vec::new(), true, Position(0));
         loop {
             let page = self.deposits(&query).await?;
             caught_up &= page.caught_up;
+            history_after = history_after.max(page.history_after);
             if page.items.is_empty() {
-                return Ok(Page { items, caught_up, ..page });
+                return Ok(Page { items, caught_up, history_after, ..page });
             }
             items.extend(page.items);
             query.after = Some(page.next);

@@ -71,8 +71,11 @@ fn line(view: &View, account: Key, record: &LineRecord, balance: Amount) -> Line
     let change =
         subject.changes().into_iter().find(|it| it.account == account).expect("it was filed for that");
     let (reference, counterparty, number) = match subject {
-        Subject::DepositCredited { deposit } | Subject::DepositReleased { deposit, .. } => {
+        Subject::DepositCredited { deposit } => {
             (Some(deposit.outpoint.to_string()), None, Some(deposit.number))
+        }
+        Subject::DepositReleased { deposit, .. } => {
+            (Some(deposit.outpoint.to_string()), None, view.index.address_of_released(record.place.number()))
         }
         Subject::Decided(Decision { request, outcome: Outcome::Accepted(sequence, _), .. }) => {
             let other = if request.account == account {

@@ -126,6 +126,14 @@ impl Snapshot {
         })
     }
 
+    /// The address that was paid by the deposit which this event has released. For dust that was only counted the event
+    /// does not tell, so it is unknown if the index never saw that dust.
+    pub fn address_of_released(&self, event: u64) -> Option<federation::AddressNumber> {
+        let is_unseen = self.get(&[unseen_dust_of(None), event.to_be_bytes().into()].concat()).is_some();
+        let record = self.get(&DepositList::All.key(event)).filter(|_| !is_unseen)?;
+        Some(DepositRecord::decode(&record).deposit.number)
+    }
+
     /// The number of the last event that has released dust which the index never saw, to this account or to any.
     pub fn last_unseen_dust(&self, account: Option<Key>) -> Option<u64> {
         self.scan(unseen_dust_of(account), None, true).next().map(|(key, _)| number_in(&key))

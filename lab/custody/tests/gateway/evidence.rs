@@ -59,6 +59,78 @@ async fn a_list_that_lacks_counted_dust_is_not_called_whole() -> Result<()> {
     Ok(())
 }
 
+/// Bug 702.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_is_not_called_whole_because_a_whole_gateway_gave_its_last_page() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await?;
+    let (key, dust) = pay_counted_dust(&bank, AccountName(bank.devnet.depositors()?.account(1))).await?;
+    restore_g2(&bank).await?;
+    // The cursor after this one is good at every gateway.
+    let later = TxOut { value: Amount::from_sat(330), script_pubkey: key.script() };
+    bank.devnet.ledger().pay(&[later], true).await?;
+    let is_listed =
+        async || bank.gateways[1].all_deposits(None).await.ok()?.pop().filter(|it| it.height > dust.height);
+    eventually("the later dust", is_listed).await?;
+    let (restored, whole) = (bank.level(1).await?.url(0).to_owned(), bank.level(0).await?.url(0));
+
+    // It passes on every read but that of the page after the last deposit.
+    let http = reqwest::Client::builder().no_proxy().build()?;
+    let pass_on = async move |uri: axum::http::Uri| {
+        let answer = http.get(format!("{restored}{uri}")).send().await.unwrap();
+        let (status, body) = (answer.status(), answer.json::<serde_json::Value>().await.unwrap());
+        if body["items"].as_array().is_some_and(Vec::is_empty) {
+            std::future::pending::<()>().await;
+        }
+        (status, axum::Json(body))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let slow = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
+    let command = bank.devnet.custody(&["list", "held", "--json", "--gateway", &format!("{slow},{whole}")]);
+    let output = tokio::process::Command::from(command).output().await?;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let list: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!(list["items"].as_array().map(Vec::len), Some(MAX_RECORDED + 2));
+    Ok(())
+}
+
+/// Gives the number that g1 and the restored g2 list for released dust, and that on their statements.
+async fn numbers_of_released_dust() -> Result<Vec<(AddressNumber, Option<AddressNumber>)>> {
+    let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await?;
+    let account = bank.devnet.depositors()?.account(1);
+    let (_, Deposit { txid, vout, amount, epoch, height, .. }) =
+        pay_counted_dust(&bank, AccountName(account)).await?;
+    restore_g2(&bank).await?;
+    let outpoint = bitcoin::OutPoint::new(txid, vout);
+    bank.recorder.wait_for("it to season", |it| it.is_dust_releasable(&outpoint, epoch, height)).await?;
+    let dust = federation::dust::Dust { outpoint, amount, epoch, height, account };
+    bank.devnet.vote(federation::governance::Action::ReleaseDust(vec![dust])).await?;
+    let mut numbers = Vec::new();
+    for gateway in [bank.level(0).await?, bank.level(1).await?] {
+        let listed = gateway.all_deposits(Some(DepositStatus::Credited)).await?.pop().expect("it is listed");
+        let line = gateway.whole_statement(&account, Default::default()).await?.items.pop();
+        let line = line.expect("it has a line");
+        assert_eq!((listed.txid, line.reference), (txid, Some(outpoint.to_string())));
+        numbers.push((listed.number, line.number));
+    }
+    Ok(numbers)
+}
+
+/// Bug 703.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_gives_released_dust_its_own_number_or_none() -> Result<()> {
+    let (numbers, own) = (numbers_of_released_dust().await?, AddressNumber(1));
+    assert_eq!((numbers[0], numbers[1].1), ((own, Some(own)), None));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it lists the common address")]
+async fn known_bug_703_a_restored_gateway_lists_no_wrong_number_for_released_dust() {
+    let numbers = numbers_of_released_dust().await.unwrap();
+    assert_ne!(numbers[1].0, AddressNumber(0), "it lists the common address");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_search_finds_a_payment_to_the_reserve() -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
