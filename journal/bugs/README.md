@@ -252,6 +252,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 490 | [A child that miners had lost was never sent again](490-a-lost-child-was-never-sent-again.md) | partly fixed | One submission for each waiting child and block. |
 | 491 | [Under Core 28 to 30, a small child kept the sponsor's out](491-a-small-child-kept-the-sponsor-out.md) | partly fixed | Such an eviction costs up to about 1.5 times the evicted fee. |
 | 492 | [Sponsors idled while the log stood still](492-sponsors-idled-in-an-outage.md) | fixed | In an outage, one node's estimate sets the bid. |
+| 704 | [A sponsor idled while members lacked their Bitcoin nodes](704-a-sponsor-idled-while-members-were-blind.md) | fixed | Meanwhile one node's estimate sets the bid, and reshapes get no child. |
+| 705 | [In an outage, a sponsor without an estimate ignored its mempool's floor](705-a-sponsor-ignored-its-floor.md) | fixed | None. |
 | 493 | [A sponsor hung behind one slow call or sync, and said that it was ready](493-a-stuck-sponsor-said-ready.md) | fixed | A long answer at under 1,000 bytes a second fails. |
 | 494 | [A stale cookie ended a starting signer](494-a-stale-cookie-ended-a-signer.md) | fixed | Nothing. |
 | 495 | [A forbidden call was blamed on the password, and the guide listed too few](495-a-forbidden-call-blamed-the-password.md) | fixed | Nothing. |
@@ -263,6 +265,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 514 | [A spare showed a certificate whose block nobody gave](514-a-spare-showed-and-never-gave.md) | fixed | A spare asks the replicas for their heads four times a second while the log stands still or rests. |
 | 515 | [After an upgrade, emptied replicas ran the earlier release, and began a rival log](515-an-earlier-release-began-a-rival-log.md) | fixed | If all replicas are emptied after an upgrade, they need a trusted snapshot. |
 | 475 | [A restored gateway gives a part of the held deposits as the whole](475-a-part-of-the-held-list.md) | fixed, but for dust under a forfeited key | One more call. A deposit that is held between the two calls marks a whole list as incomplete. |
+| 702 | [One slow answer made a part of the held deposits pass for all](702-a-last-page-made-a-list-whole.md) | fixed | None. |
 | 476 | [A search denies a payment to the reserve](476-a-search-denies-a-payment.md) | fixed, but for events that rules 3 indexed | Two keys in the index for each payment. |
 | 477 | [Another federation's balance is shown despite `--genesis`](477-another-federations-balance.md) | fixed | One more call. With `--genesis`, a statement asks one gateway at a time. |
 | 478 | [The example bridge's books stay wrong, and it fails orders that would be payable](478-the-bridge-keeps-a-cursor-without-the-past.md) | fixed | An order that will fail can wait for an earlier one first. |
@@ -278,9 +281,11 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
 | 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | partly fixed | After such a release, readers without a `status` must start again at that gateway. |
 | 670 | [Released dust lost the number of its address](670-released-dust-lost-its-address.md) | fixed | None. |
+| 703 | [A statement gave released dust the number of the common address](703-a-statement-gave-dust-the-common-address.md) | partly fixed | One more read for each release on a statement. |
 | 671 | [A gateway's position went back after a start](671-a-position-went-back-after-a-start.md) | fixed | Until it has caught up, its answers do not show how far it is. |
 | 622 | [`account deposit --genesis --amount` showed another federation's fee](622-another-federations-deposit-fee.md) | fixed | One more call. |
 | 623 | [The example bridge kept a payable order waiting](623-the-bridge-kept-a-payable-order-waiting.md) | fixed | Two calls at each step for a waiting order. |
+| 700 | [The example bridge reported a paid order as failed](700-the-bridge-failed-a-paid-order.md) | fixed | Such an order fails `request_lifetime_s` later, and is tried once more. |
 | 624 | [A hanging archive that was put right was never read again](624-a-hung-archive-was-never-read-again.md) | fixed for a file that hangs | One more thread while a file is read, and one for each file that hangs. |
 | 625 | [A missing cut's file is blamed on the replicas, or on pruning](625-a-missing-cut-is-not-named.md) | fixed | Nothing. |
 | 516 | [A machine that had missed a cut and the upgrade exited at every start](516-a-missed-cut-and-upgrade.md) | fixed | Nothing. |
@@ -310,9 +315,11 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 551 | [A payout took a vanished committee's coins, and each such payout needed a vote](551-a-payout-took-a-vanished-committees-coins.md) | fixed | An idle log is longer until an old key's last deposit is swept. |
 | 552 | [A sweep that miners had lost was not announced again](552-a-lost-sweep-was-not-announced-again.md) | fixed | Up to four more submissions a block for each member, when it has nothing else to submit. |
 | 585 | [A rerun with a lower `--max-fee` gave advice that paid twice](585-a-reruns-advice-paid-twice.md) | fixed | Such a rerun waits for `--patience` while the request is undecided. |
+| 701 | [A rerun under a lower `--max-fee` denied an accepted transfer or opening](701-a-rerun-denied-a-transfer.md) | fixed | None. |
 | 586 | [The fee rate flapped while some members had no estimate](586-the-fee-rate-flapped.md) | fixed | A rate that floors have raised takes one more round of reports to fall. |
 | 587 | [A sponsor kept offering a coin that a reorganisation had undone](587-a-sponsor-offered-an-undone-coin.md) | fixed | None known. |
 | 588 | [A sponsor's own split pinned the payout that had funded it](588-a-sponsors-split-pinned-a-payout.md) | partly fixed | Such a coin is split `confirmation_depth` blocks later. |
+| 706 | [`sponsor drain` pinned the payout that had just repaid the sponsor](706-a-drain-pinned-a-payout.md) | fixed | Such a coin needs a later drain. For a stolen key, the rate must now be `max_fee_rate` or more. |
 | 589 | [`sponsor drain` to its own address said that nothing was left](589-a-drain-to-itself.md) | fixed | Nothing. |
 | 630 | [Underpaid sweeps stalled handovers that used to end](630-underpaid-sweeps-stalled-handovers.md) | fixed, by undoing their rule | Bugs 10 and 448 stay open for a thin reserve. |
 | 685 | [`bench vault` counted deposits that its mempool had evicted](685-the-year-counted-evicted-deposits.md) | fixed | Nothing. |

@@ -1,19 +1,20 @@
 //! Emptying the wallet of a sponsor that retires.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bitcoin::{Amount, Script, TxOut, Txid};
-use federation::{FeeRate, coin::Coin, estimate::CALM_CAP};
+use federation::{FeeRate, coin::Coin, estimate::CALM_CAP, transaction::hook_script};
 use serde::Serialize;
 use service::DataDir;
 
 use super::{Rpc, Setup};
 use crate::{
-    Node,
+    Node, Wallet,
     key::{spend_vbytes, total},
     purse::Purse,
     upkeep::INPUT_VBYTES,
+    wallet::Kind,
 };
 
 const TARGET_BLOCKS: u16 = 6;
@@ -22,7 +23,7 @@ const COINS_PER_TRANSACTION: usize = 1_000;
 /// An estimate above the calm rate may cost at most one part in so many of the coins. More takes the operator's word.
 const DEAR_FRACTION: u64 = 100;
 
-/// What a drain has sent. With those payments and their fees, the three sums make up all that the wallet held.
+/// What a drain has sent. With those payments and their fees, the four sums make up all that the wallet held.
 #[derive(Debug, Serialize)]
 pub struct Drained {
     /// The transactions.
@@ -31,6 +32,8 @@ pub struct Drained {
     pub fee_rate_kvb: FeeRate,
     /// What earlier, waiting transactions spend. Their change needs another call.
     pub waiting: Amount,
+    /// What payouts and children that have not settled have paid the wallet.
+    pub unsettled: Amount,
     /// Coinbase outputs that cannot be spent yet.
     pub immature: Amount,
     /// Coins that are not worth their fee at this rate.
@@ -53,7 +56,8 @@ pub struct Sent {
 }
 
 /// Pays `to` all the free coins that are worth their fee, at `rate` or else at a plausible estimate. It tells `sent` of
-/// each transaction at once, since a later one may fail.
+/// each transaction at once, since a later one may fail. It leaves [`tied`] coins, unless `rate` is at least
+/// `max_fee_rate`: that is for a stolen key, whose coins cannot wait.
 pub fn drain(
     setup: &Setup,
     node: &mut Rpc,
@@ -73,12 +77,18 @@ pub fn drain(
     let (until, _) =
         wallet.last_block().context("the ledger node has not reached the wallet's first block")?;
     let Purse { free, busy } = Purse::of(wallet.coins().collect(), node)?;
-    let free = Vec::from_iter(free.into_iter().rev());
+    let params = &setup.federation.genesis.charter.params;
+    let is_urgent = rate.is_some_and(|rate| rate >= params.max_fee_rate);
+    let tied =
+        if is_urgent { BTreeSet::new() } else { tied(&wallet, node, until, params.confirmation_depth)? };
+    let (unsettled, free): (Vec<_>, Vec<_>) =
+        free.into_iter().rev().partition(|coin| tied.contains(&coin.outpoint.txid));
     let rate = rate.map_or_else(|| plausible_rate(setup, node, &free), Ok)?;
     let mut drained = Drained {
         items: Vec::new(),
         fee_rate_kvb: rate,
         waiting: busy.iter().map(|coin| coin.amount).sum(),
+        unsettled: total(&unsettled),
         immature: wallet.immature(),
         uneconomic: total(&free),
         from: wallet.first_block(),
@@ -99,6 +109,24 @@ pub fn drain(
         drained.uneconomic -= total(coins);
     }
     Ok(drained)
+}
+
+/// Our children, and the transactions with a hook that have paid us, with fewer than `depth` confirmations. After a
+/// reorganisation, a spend of their outputs would be a payout's descendant that no child can afford to evict.
+fn tied(wallet: &Wallet, node: &mut Rpc, tip: u32, depth: u64) -> Result<BTreeSet<Txid>> {
+    let young = || wallet.rows().filter(|(height, _)| u64::from(tip - height) + 1 < depth);
+    let children = young().filter(|(_, row)| matches!(row.kind, Kind::Child { .. }));
+    let (mut tied, hook) = (BTreeSet::from_iter(children.map(|(_, row)| row.txid)), hook_script());
+    for height in BTreeSet::from_iter(young().map(|(height, _)| height)) {
+        let hash =
+            node.hash_at(height)?.context("nothing was sent: a block has been replaced, so try again")?;
+        node.read_block(hash, &mut |transaction| {
+            if transaction.output.iter().any(|output| output.script_pubkey == hook) {
+                tied.insert(transaction.compute_txid());
+            }
+        })?;
+    }
+    Ok(tied)
 }
 
 /// The node's estimate, unless spending these coins at that rate is so dear that the operator should choose.
@@ -125,6 +153,10 @@ impl fmt::Display for Drained {
         }
         let left = [
             (self.waiting, "are spent by waiting transactions. Run this again once they are mined"),
+            (
+                self.unsettled,
+                "come from payouts or children that have not settled. Run this again once they have",
+            ),
             (self.immature, "are newly mined. Run this again after 100 blocks"),
             (self.uneconomic, "stay, in coins that are not worth their fee at this rate"),
         ];

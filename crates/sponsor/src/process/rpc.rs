@@ -70,6 +70,12 @@ impl Rpc {
         })
     }
 
+    /// The least that its mempool takes.
+    pub(super) fn floor(&self) -> Result<FeeRate, Error> {
+        let mempool = self.runtime.block_on(self.client.get_mempool_info())?;
+        Ok(FeeRate::per_kvb(chain::sat_per_kvb(mempool.floor)))
+    }
+
     /// See [`Client::get_first_inputs`]. A block that the node has pruned gives none.
     pub(super) fn first_inputs(&self, height: u32) -> Result<Vec<(Txid, SpentOutput)>, Error> {
         let hash = self.runtime.block_on(self.client.get_block_hash(height))?;

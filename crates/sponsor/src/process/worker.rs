@@ -26,6 +26,10 @@ const MIN_PAUSE: Duration = Duration::from_millis(20);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// A sponsor whose round takes longer is not ready.
 const LONGEST_ROUND: Duration = Duration::from_secs(30);
+/// Members take a moment to report a block. If the log's tip stays this far behind our node's for this long, they lack
+/// their own nodes, and what the log says of fees and of stuck transactions is old.
+const LAG_BLOCKS: u64 = 2;
+const LAG_PATIENCE: Duration = Duration::from_secs(3);
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 /// By default a wallet is low once it cannot pay the cap for this many of the largest transactions. That is about what
@@ -40,6 +44,8 @@ pub(super) struct Worker {
     saver: SyncSender<Wallet>,
     /// The node's estimate after a block. It is asked only while the log lags.
     estimate: (Option<(u32, BlockHash)>, Option<FeeRate>),
+    /// Since when the log's tip has been [`LAG_BLOCKS`] behind.
+    lags_since: Option<Instant>,
     low_balance: Option<Amount>,
     /// The block that the gauges reflect.
     measured: Option<(u32, BlockHash)>,
@@ -80,6 +86,7 @@ impl Worker {
             progress,
             saver: saver::start(setup.wallet_file())?,
             estimate: (None, None),
+            lags_since: None,
             low_balance: setup.config.low_balance,
             measured: None,
             saves: Pace::default(),
@@ -120,12 +127,20 @@ impl Worker {
         }
         let is_caught_up = self.progress.is_caught_up();
         let state = Arc::clone(&states.borrow());
-        if !is_caught_up {
-            let has_payouts = state.vault().flights().any(|flight| flight.planned.is_payout());
-            let is_rate_old = has_payouts && state.tip().0 < u64::from(height);
+        let (tip, has_payouts) = (state.tip(), state.vault().flights().any(|it| it.planned.is_payout()));
+        let lags = tip.0 + LAG_BLOCKS <= u64::from(height);
+        self.lags_since = lags.then(|| self.lags_since.unwrap_or_else(Instant::now));
+        let is_log_blind = self.lags_since.is_some_and(|since| since.elapsed() >= LAG_PATIENCE);
+        if !is_caught_up || has_payouts && is_log_blind {
+            let is_rate_old = has_payouts && tip.0 < u64::from(height);
             let estimate = if is_rate_old { self.estimate(&state)? } else { None };
             let report = self.sponsor.step_alone(&state, estimate, &mut self.node)?;
             self.tell(&report);
+            if is_caught_up {
+                return Ok(Some(format!(
+                    "the members report block {tip}, and the ledger node is at block {height}, so it goes by that node"
+                )));
+            }
             let doubt = self.progress.doubt().map(|doubt| format!(": {doubt}")).unwrap_or_default();
             return Ok(Some(format!("it has not caught up with the log{doubt}")));
         }
@@ -144,10 +159,15 @@ impl Worker {
         Ok(None)
     }
 
+    /// Without an estimate, the mempool's floor can raise the log's rate, and never lower it. So it is for signers.
     fn estimate(&mut self, state: &State) -> Result<Option<FeeRate>> {
         let block = self.sponsor.wallet().last_block();
         if self.estimate.0 != block {
-            self.estimate = (block, self.node.bounded_estimate(TARGET_BLOCKS, state.params().block_vbytes)?);
+            let rate = match self.node.bounded_estimate(TARGET_BLOCKS, state.params().block_vbytes)? {
+                None => Some(self.node.floor()?).filter(|floor| *floor > state.market_fee_rate()),
+                estimate => estimate,
+            };
+            self.estimate = (block, rate);
         }
         Ok(self.estimate.1)
     }

@@ -128,7 +128,7 @@ async fn thorchain_mca3_a_member_whose_ledger_node_has_halted_shows_its_height()
 }
 
 /// Stands in for one member's ledger node, until it is dropped.
-async fn relay(listener: tokio::net::TcpListener, ledger: String) {
+pub(super) async fn relay(listener: tokio::net::TcpListener, ledger: String) {
     let mut connections = JoinSet::new();
     while let Ok((mut member, _)) = listener.accept().await {
         let ledger = ledger.clone();

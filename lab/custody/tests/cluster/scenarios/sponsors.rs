@@ -14,7 +14,9 @@ use harness::{Devnet, Options, devnet::Metrics};
 use ledger::{Wallet, sim::nobody};
 use serde_json::Value;
 
-use super::{BLOCK_INTERVAL_MS, CUSTODY, Scenario, eventually};
+use super::{
+    BLOCK_INTERVAL_MS, CUSTODY, Scenario, absences::relay, eventually, sponsors_money::set_estimate,
+};
 use crate::{json, run};
 
 impl Scenario {
@@ -115,6 +117,67 @@ async fn a_sponsor_raises_a_payout_while_the_log_stands_still() -> Result<()> {
     scenario.kill(&["b3", "b4"]).await?;
     scenario.await_gauge("p1", "sponsor_ready", |ready| ready < 1.0).await?;
     scenario.ledger().fee_market(80.0, 1.0).await?;
+    scenario.ledger().mine(1).await?;
+    scenario.await_child(txid, 80).await?;
+
+    scenario.devnet.start("b3").await?;
+    scenario.devnet.start("b4").await?;
+    scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
+    scenario.follow(&payout, Settled).await?;
+    scenario.finish_with_all_paid().await
+}
+
+/// Bug 704.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sponsor_raises_a_payout_while_the_log_runs_and_half_the_members_lack_their_ledger_nodes()
+-> Result<()> {
+    let (devnet, ports) = (Devnet::scratch(CUSTODY, &Options::quick())?, service::free_ports(1)?);
+    let ledger = devnet.manifest().ledger.rsplit('@').next().unwrap().to_owned();
+    for member in ["s3", "s4"] {
+        let config = devnet.dir().join(member).join("config.toml");
+        fs::write(&config, fs::read_to_string(&config)?.replace(&ledger, &ports.address(0).to_string()))?;
+    }
+    let daemon = tokio::spawn(relay(service::bind(ports.address(0))?, ledger.clone()));
+    devnet.up().await?;
+    let mut scenario = Scenario::idle(devnet).await?;
+    scenario.open_for_business().await?;
+    scenario.ledger().mining(0).await?;
+    let payout = scenario.withdraw(&nobody(), Broadcast).await?;
+    let txid = payout.txid.context("it was broadcast")?;
+
+    daemon.abort();
+    let _cancelled = daemon.await;
+    scenario.ledger().fee_market(80.0, 1.0).await?;
+    scenario.ledger().mine(2).await?;
+    scenario.await_child(txid, 80).await?;
+    scenario.await_gauge("p1", "sponsor_ready", |ready| ready < 1.0).await?;
+
+    tokio::spawn(relay(service::bind(ports.address(0))?, ledger));
+    scenario.devnet.await_ready("p1").await?;
+    scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
+    scenario.follow(&payout, Settled).await?;
+    scenario.finish_with_all_paid().await
+}
+
+/// Bug 705.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sponsor_without_the_log_or_an_estimate_pays_its_mempools_floor() -> Result<()> {
+    let scenario = Scenario::start(&Options::quick()).await?;
+    scenario.devnet.kill("p1").await?;
+    set_estimate(&scenario.devnet, r#"{"errors":["Insufficient data or no feerate found"],"blocks":0}"#)
+        .await?;
+    scenario.devnet.start("p1").await?;
+    scenario.devnet.await_ready("p1").await?;
+    scenario.ledger().mining(0).await?;
+    let payout = scenario.withdraw(&nobody(), Broadcast).await?;
+    let txid = payout.txid.context("it was broadcast")?;
+    // To put it back, the sponsor must have read its signatures.
+    scenario.ledger().crowd(30.0).await?;
+    scenario.await_child(txid, 30).await?;
+
+    scenario.kill(&["b3", "b4"]).await?;
+    scenario.await_gauge("p1", "sponsor_ready", |ready| ready < 1.0).await?;
+    scenario.ledger().crowd(80.0).await?;
     scenario.ledger().mine(1).await?;
     scenario.await_child(txid, 80).await?;
 

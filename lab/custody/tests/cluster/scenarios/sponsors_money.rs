@@ -32,12 +32,12 @@ fn sum(drained: &Value, field: &str) -> u64 {
     drained["items"].as_array().unwrap().iter().map(|item| item[field].as_u64().unwrap()).sum()
 }
 
-/// Gives the sponsor a node that estimates 1,600 sat/vB, and is right in all else.
-async fn overestimate(devnet: &Devnet) -> Result<()> {
+/// Gives the sponsor a node that has this result for each fee estimate, and is right in all else.
+pub(super) async fn set_estimate(devnet: &Devnet, result: &'static str) -> Result<()> {
     let (url, http) = (devnet.manifest().ledger.clone(), reqwest::Client::builder().no_proxy().build()?);
     let pass_on = move |call: String| async move {
         if call.contains("estimatesmartfee") {
-            return r#"{"jsonrpc":"2.0","result":{"feerate":0.016,"blocks":6},"id":0}"#.into();
+            return format!(r#"{{"jsonrpc":"2.0","result":{result},"id":0}}"#);
         }
         let answer = http.post(url).header("content-type", "application/json").body(call).send().await;
         answer.unwrap().text().await.unwrap()
@@ -82,6 +82,33 @@ async fn a_drain_takes_any_number_of_coins_and_names_all_that_it_leaves() -> Res
     Ok(())
 }
 
+/// Bug 706.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_leaves_a_payouts_coin_until_that_has_settled_unless_it_pays_the_highest_rate() -> Result<()>
+{
+    let devnet = with_coins(&[400_000]).await?;
+    let (ledger, script) = (devnet.ledger(), devnet.sponsor_scripts()?.remove(0));
+    let repay = async |sats| {
+        let hook = TxOut { value: Amount::from_sat(240), script_pubkey: ScriptBuf::new_p2a() };
+        ledger
+            .pay(&[TxOut { value: Amount::from_sat(sats), script_pubkey: script.clone() }, hook], true)
+            .await?;
+        ledger.mine(1).await
+    };
+    let taken_and_left = |options| {
+        let drained = ask(&devnet, &drain(options));
+        (sum(&drained, "amount") + sum(&drained, "fee"), drained["unsettled"].as_u64())
+    };
+    repay(500_000).await?;
+    assert_eq!(taken_and_left(""), (400_000, Some(500_000)));
+    ledger.mine((devnet.federation().genesis.charter.params.confirmation_depth - 2).try_into()?).await?;
+    assert_eq!(taken_and_left(" --fee-rate 8"), (0, Some(500_000)));
+    repay(600_000).await?;
+    assert_eq!(taken_and_left(""), (500_000, Some(600_000)));
+    assert_eq!(taken_and_left(" --fee-rate 500"), (600_000, Some(0)));
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drain_pays_a_dear_estimate_only_on_the_operators_word_and_none_while_blocks_have_room()
 -> Result<()> {
@@ -95,7 +122,7 @@ async fn a_drain_pays_a_dear_estimate_only_on_the_operators_word_and_none_while_
     }
     ledger.fee_market(0.0, 0.0).await?;
     ledger.mine(1).await?;
-    overestimate(&devnet).await?;
+    set_estimate(&devnet, r#"{"feerate":0.016,"blocks":6}"#).await?;
     let calm = ask(&devnet, &drain(""));
     assert!(calm["fee_rate_kvb"] == 10_000 && calm["waiting"] == 0, "{calm}");
     ledger.evict(None).await?;
