@@ -183,6 +183,8 @@ async fn a_sponsor_without_the_log_or_an_estimate_pays_its_mempools_floor() -> R
 
     scenario.devnet.start("b3").await?;
     scenario.devnet.start("b4").await?;
+    scenario.devnet.await_ready("p1").await?;
+    scenario.await_status("the log to go on", |status| status.caught_up).await?;
     scenario.ledger().mining(BLOCK_INTERVAL_MS).await?;
     scenario.follow(&payout, Settled).await?;
     scenario.finish_with_all_paid().await
