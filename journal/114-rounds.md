@@ -14,6 +14,6 @@
 **The last release comes back from seeds 1 and 2 as well,** and fails only checks of rules that have changed since. So this is a guard against regressions, and milder than the outside tester's rounds.
 
 **Why CI does not play it.** Seed 1 passed 7 runs of 8, two at a time on three overloaded processors, in 124 to 289 s. In the other, every node came back, but nine batches of 505 failed `transactions.batched`. The three that we looked at seem to have closed one block later than it allows.
-We suspect `longest_gap`, which counts every free coin as one, where the protocol counts small ones by their value. In this vault of 200 coins and many small deposits, that may be no upper bound. We have not shown it. Find the cause before adding the step.
+[The checker was wrong](bugs/720-the-checker-counted-small-coins-whole.md), and that record now passes. The profile has not been played often enough since to add the step.
 
 **Also seen.** A replica's archive once lagged for 46 s, after the replica had been paused for 11. By reading, its keeper sleeps four times as long as its last step took, pause included.

@@ -324,6 +324,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 630 | [Underpaid sweeps stalled handovers that used to end](630-underpaid-sweeps-stalled-handovers.md) | fixed, by undoing their rule | Bugs 10 and 448 stay open for a thin reserve. |
 | 685 | [`bench vault` counted deposits that its mempool had evicted](685-the-year-counted-evicted-deposits.md) | fixed | Nothing. |
 | 686 | [The harness could take a thread for a node](686-a-thread-was-taken-for-a-node.md) | fixed | Nothing. |
+| 720 | [The outside checker counted small coins whole](720-the-checker-counted-small-coins-whole.md) | fixed | Nothing to the system. |
 | 725 | [A certificate of a dead branch took the vote from every replica that restarted](725-a-dead-branch-took-the-vote.md) | fixed | 80 bytes for each certificate that is shown. |
 
 ## What the fixes cost together

@@ -228,12 +228,26 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [438](438-a-late-deposit-fails-the-audit.md) | Two tests let a bequest fail before they demand a shortfall, and one demands none | **Milder about `shortfall`,** and as exact. Promise H15 allows it only because `frozen_held` is still asserted. A client that reads only `shortfall` now sees 0 for a while |
 | [442](442-void-on-unconfirmed-blocks.md) | A new test | Nothing was eased. It was not run without the fix |
 | [443](443-a-void-motion-outlives-the-upgrade.md) | A test that approvals outlive the upgrade now demands the opposite | Yes. It has the same stored state, and shows that new approvals count. The old demand was the bug |
-| [445](445-two-fork-tests-failed-on-a-busy-host.md) | In `…_although_one_member_never_had_it`, the false branch outgrows the true one before the members return. In `replicas_that_have_forked_below_…` it gets a load | Their demands are the same. No second reader has checked them |
-| [508](508-a-head-leaves-out-the-engines-blocks.md) | `…_if_the_members_come_from_images` kills the last replica once it has served the confirmed blocks, and no longer waits for its archive | Stricter than its last form. It does not meet [640](640-a-voter-without-the-certificate.md), as its first could. No second reader has checked it |
+| [445](445-two-fork-tests-failed-on-a-busy-host.md) | In `…_although_one_member_never_had_it`, the false branch outgrows the true one before the members return. In `replicas_that_have_forked_below_…` it gets a load | The second: yes, since the load only sets the stage. The first demands the same, but **no longer meets a false branch that is the shorter one.** Only reading says that its old form was wrong. It can still fail by bug [640](640-a-voter-without-the-certificate.md), as one run of 96 seems to have |
+| [508](508-a-head-leaves-out-the-engines-blocks.md) | `…_if_the_members_come_from_images` kills the last replica once it has served the confirmed blocks, and no longer waits for its archive | Stricter than its last form. It does not meet [640](640-a-voter-without-the-certificate.md), as its first could, and that bug has its own expected failure. The demands are the same, and two new tests add harsher faults |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | The test of a gateway's clock waits until the other gateway shows the block | The old form asked for more than promise C1. But by then the tested gateway nearly always has the block too, so **the new one may miss a gateway that does not wait.** It should be seen to fail |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | `Devnet::cut` leaves out any signer whose stop is refused with a doubt | **No:** a false refusal passes |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | `deposit_burst` pays about ten accounts, where it paid 10,000 | **No:** the load is lighter |
 | [450](450-unsure-signers-stopped-the-log.md) | In `a_member_that_has_stopped_for_a_cut_denies_no_block_after_a_restart`, the other three signers are emptied, and no waiver is demanded | Its faults are harsher, and its demand is the promise. But the old form failed at once on a denial. **The new one may pass with bug [325](325-a-stopped-signer-denied-every-block.md) back,** if that signer's blocks reach the replicas before they vote. It should be seen to fail |
+| [538](538-an-audit-of-a-dropped-branch.md) | Two tests in `gateway/reserves.rs` use `settle_truly`, so their members confirm the log | Yes. Every assertion is kept. The old form passed an audit with all signers dead, which now fails on purpose |
+| [538](538-an-audit-of-a-dropped-branch.md) | `assert_is_found_out`, with its three tests, and `an_audit_counts_a_coin_once_…` are unchanged, and their signers stay dead | **No:** `ok` is now false whatever the lie. They still demand that the block or coin is listed, but no test shows that a misreported block fails an audit. They should assert `failure.reason` |
+| [538](538-an-audit-of-a-dropped-branch.md) | A live audit exits with 1 while too few members confirm its log | **It breaks a program that follows the last release's guide,** which said that no audit shows whether the members can sign. Such a program takes an outage for a failed audit. The changelog gives the step |
+| [481](481-descriptors-miss-counted-dust.md) | The expected failure became `descriptors_that_may_miss_older_dust_are_not_called_whole`, and promise A25 excepts `uncovered` | **Milder:** it demands the exact total, and the descriptor only from another gateway. A program that follows the last release's documents works as before, and still misses that dust unless it reads `uncovered` |
+| [671](671-a-position-went-back-after-a-start.md) | A gateway that is starting gives `position` 0, and gap G15 says so | Nothing was eased. The last release said that this position may go back, so no program that follows it breaks |
+| [80](80-a-ledger-node-on-another-network.md) | `no_tip_is_taken_…` became `no_answer_is_taken_…` | Stricter, with four questions for one. It no longer compares the tip's height |
+| [492](492-sponsors-idled-in-an-outage.md) | Both checks of the sponsor's cap excuse a lag only if it lasts a second, or the log stands still | Stricter. They excuse a part of what they did, and each has a new falsification |
+| L40 | The 27 withdrawals may only be deferred for want of coins, and are paid later | Stricter, with the same faults and load |
+| L35 | CI plays seeds 0 to 499, and 300 of `hostile-ledger`, with `--real-expiry` | Stricter about waits, with the same seeds and checks. **But it replaces their runs with an early expiry.** The other 1,500 seeds keep that, and 50 of `hostile-ledger` with leavers |
+| [685](685-the-year-counted-evicted-deposits.md) | In `bench vault`, a payer whose deposit is evicted pays again | Yes. The check is unchanged. The old form demanded credit for payments that no block had |
+| [280](280-a-password-in-an-error.md), [686](686-a-thread-was-taken-for-a-node.md) | The test of hidden logins moved to `service`. The harness takes no thread for a node | Yes. The test keeps its three cases, and has more |
+| [720](720-the-checker-counted-small-coins-whole.md) | `transactions.batched` works out the gap by the protocol's rule | The old bound was wrong. The new one catches more late closes in the same record. No second reader has checked it |
+| [480](480-released-dust-is-listed-twice.md) | The tester's script G3 takes `archived` for the old cursor, and walks anew | Fair: the last release documents that answer, each walk must meet the deposit once, and that release still fails. It shows no repeat, and not that the cursor goes on. Its control should not take `archived` |
+| [523](523-commands-failed-after-a-renewal.md) | The tester's script O6 takes the guide's new last step, and has `keys new sponsor` for `init --sponsor`, and `--name` for `join` | Fair for the other four steps. **Milder for these two:** they follow the new guide, which avoids the old commands. `init` still insists on the first card. The copy was not run against the last release |
 
 ## Where the documents contradicted themselves, or promised less
 

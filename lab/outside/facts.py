@@ -131,6 +131,10 @@ class Facts(Record):
     def settled_at(self):
         return {event["height"]: event["position"] for event in self.happened("block_settled")}
 
+    @cached_property
+    def retired_at(self):
+        return {event["epoch"]: event["position"] for event in self.happened("retired")}
+
     def settlement_of(self, txid):
         return self.settled_at.get(self.mined_at.get(txid), NEVER)
 

@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import defaultdict
 from itertools import groupby, islice, pairwise
+from types import SimpleNamespace
 
 from bitcoin import verifies
 from facts import NEVER
@@ -19,7 +20,7 @@ CLAUSES = {
 }
 
 MAX_VBYTES, MAX_INPUTS, QUIET_MS, LONGEST_GAP_MS = 10_000, 165, 1_000, 30_000
-MAX_UNSIGNED_PAYOUTS = 12
+MAX_UNSIGNED_PAYOUTS, MIN_PIECE = 12, 100_000
 
 
 def check(facts):
@@ -77,18 +78,61 @@ def unsigned_turns(facts):
     return unsigned
 
 
-def longest_gap(facts, uptime):
-    """By position, a bound on the gap. For S ÷ F we take twice the longest time to settle, and the fewest free coins."""
-    spans = [(position, facts.settlement_of(txid)) for txid, position in facts.planned_at.items()]
-    settle_ms = max(uptime[min(settled, len(uptime) - 1)] - uptime[planned] for planned, settled in spans)
-    freed = sorted(facts.settlement_of(coin[0]) for coin in facts.coins if coin not in facts.held)
-    spent = [(coin, txid) for txid, (transaction, _) in facts.taken.items() for coin in transaction.inputs]
-    gone = [facts.planned_at.get(txid, 0) for coin, txid in spent if coin not in facts.held]
-    gone = sorted(gone + [event["position"] for event in facts.happened("coin_left")])
+def usual_times(facts, uptime):
+    """The positions at which a block settled, and the usual time to settle from each on."""
+    newest, first = defaultdict(int), facts.params
+    for txid in facts.turns:
+        newest[facts.mined_at.get(txid)] = max(newest[facts.mined_at.get(txid)], facts.planned_at[txid])
+    usual = {0: (usual_ms := (first.confirmation_depth + 2) * first.block_interval_ms)}
+    for height, position in sorted(facts.settled_at.items()):
+        if height in newest and position < len(uptime):
+            usual_ms = (7 * usual_ms + uptime[position] - uptime[newest[height]]) // 8
+        usual[position] = usual_ms
+    return usual
 
-    def at(position):
-        free = bisect_right(freed, position) - bisect_right(gone, position + 1)
-        return min(LONGEST_GAP_MS, 2 * settle_ms // max(1, free))
+
+def lives(facts):
+    """Each coin's key and amount, and from when it may be of the vault, from when it is surely free, and when it went."""
+    plans = {plan["txid"]: plan for plan in facts.plans}
+    gone = {coin: facts.planned_at.get(txid, 0) for txid, (each, _) in facts.taken.items() for coin in each.inputs}
+    left = {event["coin"]["outpoint"]: event["position"] for event in facts.happened("coin_left")}
+    for coin, (amount, script) in facts.coins.items():
+        plan, settled = plans.get(coin[0]), facts.settlement_of(coin[0])
+        is_change = plan and "move" not in plan["purpose"] and settled <= facts.retired_at.get(plan["signer"], NEVER)
+        mature = facts.settled_at.get(facts.mined_at.get(coin[0], NEVER) + facts.params.seasoning_blocks, NEVER)
+        since, free = facts.planned_at.get(coin[0], settled), settled if is_change else mature
+        if coin in facts.held:
+            since, free = facts.releases.get(coin, [NEVER])[0], NEVER
+        end = min(gone.get(coin, NEVER), left.get("{}:{}".format(*coin), NEVER))
+        yield facts.epoch_of[script]["epoch"], amount, since, free, end
+
+
+def longest_gap(facts, uptime):
+    """The gap S ÷ F of docs/protocol.md. Where the record leaves a choice, we take the longer gap."""
+    usual, coins = usual_times(facts, uptime), sorted(lives(facts), key=lambda coin: -coin[1])
+    reviews = sorted(usual)
+    flights = [(facts.planned_at[txid], facts.settlement_of(txid)) for txid in facts.turns]
+
+    def worked_out_at(position, batch):
+        params, review = facts.params_at(position + 1), reviews[bisect_right(reviews, position) - 1]
+        ages = (uptime[position] - uptime[planned] for planned, settled in flights if planned <= position < settled)
+        settle_ms = max([usual[review] + uptime[position] - uptime[review], *ages])
+        vault = sum(amount for _, amount, since, _, end in coins if since <= position and review <= end)
+        unit = max(max(vault // params.pool_coins, MIN_PIECE) // 8, 2 * params.min_deposit)
+        plenty, count = settle_ms // max(params.batch_interval_ms, 25) + 1, 0
+        for epoch in (each["epoch"] for each in facts.epochs if each["activated_at"] <= position):
+            if position < facts.retired_at.get(epoch, NEVER) and not cannot_pay(facts, epoch, position, uptime):
+                pool = [amount for key, amount, _, free, end in coins if key == epoch and free <= position < end]
+                # An open batch can give coins back, so it may have held the largest.
+                pool = pool[batch.inputs if epoch == batch.signer and position >= batch.start else 0 :]
+                whole = sum(amount >= unit for amount in pool[:plenty])
+                count += whole + sum(pool[whole:]) // unit
+        return min(LONGEST_GAP_MS, settle_ms // max(1, count))
+
+    def at(position, last_payout, batch):
+        """For the close of this block, which comes before its review. Not every review shows in the record."""
+        known = max(last_payout, reviews[bisect_right(reviews, position - 1) - 1])
+        return max(worked_out_at(each, batch) for each in range(known, max(known + 1, position)))
 
     return at
 
@@ -99,13 +143,16 @@ def waited(uptime, start, position):
 
 
 def cannot_pay(facts, epoch, position, uptime):
-    """Whether this is an old key, and fewer than t of its members have reported lately."""
+    """Whether this is an old key, and fewer than t of its proven members have reported lately."""
     if facts.epoch_at(position)["epoch"] == epoch:
         return False
-    committee = facts.committee(facts.ceremony_of(epoch))
+    committee = facts.committee(ceremony := facts.ceremony_of(epoch))
+    proofs = (each for each in facts.happened("member_ready") if each["position"] <= position)
+    proven = {each["member"] for each in proofs if each["ceremony"] == ceremony["ceremony"]}
     reports = (each for each in facts.entries["report"] if each.position <= position)
     present = {each.author for each in reports if uptime[position] - uptime[each.position] <= facts.params.presence_ms}
-    return sum(card["identity"] in present for card in committee["members"]) < committee["threshold"]
+    able = (card["name"] in proven and card["identity"] in present for card in committee["members"])
+    return sum(able) < committee["threshold"]
 
 
 def check_batches(facts):
@@ -126,8 +173,11 @@ def check_batches(facts):
         is_forced = any(volume.base == close for volume in facts.volumes)  # So does a volume's end.
         is_forced = is_forced or cannot_pay(facts, signers[txid], close, uptime)
         may_be_cut = may_be_cut or is_forced
-        is_late = close > start and waited(uptime, start, close - 1) >= max(due, last_close + gap_at(close - 1))
+        is_late = close > start and (before := waited(uptime, start, close - 1)) >= due
         is_late = is_late and len({facts.turns[each] for each in unsigned[close - 1]}) < 2
+        if is_late and last_position:
+            batch = SimpleNamespace(start=start, signer=signers[txid], inputs=len(facts.seen[txid].inputs))
+            is_late = before >= last_close + gap_at(close - 1, last_position, batch)
         # A withdrawal in parts closes the open batch, and takes the turn after it at once.
         earlier = [each for each in unsigned[close] if facts.turns[each] < facts.turns[txid]]
         has_turn = len({facts.turns[each] for each in earlier}) < 2 + (txid in in_parts and last_position == close)
