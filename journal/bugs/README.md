@@ -326,6 +326,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 686 | [The harness could take a thread for a node](686-a-thread-was-taken-for-a-node.md) | fixed | Nothing. |
 | 720 | [The outside checker counted small coins whole](720-the-checker-counted-small-coins-whole.md) | fixed | Nothing to the system. |
 | 725 | [A certificate of a dead branch took the vote from every replica that restarted](725-a-dead-branch-took-the-vote.md) | fixed | 80 bytes for each certificate that is shown. |
+| 726 | [After a pause, a replica archived nothing for four times as long](726-a-long-try-stopped-the-archive.md) | fixed | Long tries that fail are repeated sooner. |
 
 ## What the fixes cost together
 

@@ -8,20 +8,17 @@
 //! | a signer | all but the last two volumes | they are archived |
 
 use std::{
-    convert::Infallible,
-    io,
-    num::NonZero,
-    os::unix::fs::MetadataExt,
-    path::Path,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
+    convert::Infallible, io, num::NonZero, os::unix::fs::MetadataExt, path::Path, sync::Arc, thread,
+    time::Duration,
 };
 
 use federation::Volume;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
 use walkdir::WalkDir;
 
 use crate::{Error, Federation, census::Census};
@@ -31,6 +28,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A try can read a whole volume, so a failure is followed by a pause that is this many times as long.
 const PAUSES_PER_TRY: u32 = 4;
+/// A try also takes long if the node is suspended, or its storage hangs.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 /// The most that a data folder should hold, in megabytes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,7 +94,7 @@ impl Alarm {
             let outcome = step().await;
             self.follow(&outcome);
             if outcome != Ok(true) {
-                sleep(LOOK_EVERY + started.elapsed() * PAUSES_PER_TRY).await;
+                sleep(LONGEST_PAUSE.min(LOOK_EVERY + started.elapsed() * PAUSES_PER_TRY)).await;
             }
         }
     }
@@ -142,4 +141,21 @@ pub fn in_background(work: impl AsyncFnOnce() -> Infallible + Send + 'static) ->
         runtime.block_on(futures::future::select(stopped, std::pin::pin!(work())));
     })?;
     Ok(running)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_try_that_has_hung_for_an_hour_is_soon_followed_by_another() {
+        let (alarm, hour, mut tries) = (Alarm::default(), Duration::from_secs(3600), 0);
+        let trying = alarm.keep_trying(async || {
+            tries += 1;
+            sleep(hour).await;
+            Ok(false)
+        });
+        tokio::time::timeout(hour + 2 * LONGEST_PAUSE, trying).await.unwrap_err();
+        assert_eq!(tries, 2);
+    }
 }
