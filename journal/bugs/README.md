@@ -288,8 +288,11 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 700 | [The example bridge reported a paid order as failed](700-the-bridge-failed-a-paid-order.md) | fixed | Such an order fails `request_lifetime_s` later, and is tried once more. |
 | 624 | [A hanging archive that was put right was never read again](624-a-hung-archive-was-never-read-again.md) | fixed for a file that hangs | One more thread while a file is read, and one for each file that hangs. |
 | 625 | [A missing cut's file is blamed on the replicas, or on pruning](625-a-missing-cut-is-not-named.md) | fixed | Nothing. |
-| 516 | [A machine that had missed a cut and the upgrade exited at every start](516-a-missed-cut-and-upgrade.md) | fixed | Nothing. |
+| 516 | [A machine that had missed a cut and the upgrade exited at every start](516-a-missed-cut-and-upgrade.md) | fixed, unless the node lacks blocks before the cut | Nothing. |
 | 517 | [A signer that missed the upgrade's block cannot take a later cut](517-a-cut-beyond-a-missed-upgrade.md) | open | Nothing yet. |
+| 710 | [A gateway stayed on a lost branch that had crossed a segment's end](710-a-lost-branch-across-a-segments-end.md) | fixed | Unconfirmed blocks are replayed again during such a stall. |
+| 711 | [A node that had missed a cut exited at every start once it had a fresh trusted snapshot](711-a-later-bookmark-and-a-missed-cut.md) | fixed | A signer may only set aside blocks that it cannot compare. |
+| 712 | [A spare, or a gateway that has seen an upgrade, stays on a lost branch](712-a-spare-or-an-upgrade-on-a-lost-branch.md) | open | Nothing yet. |
 | 535 | [A damaged or hanging archive stopped nodes that did not need it](535-a-bad-archive-stopped-nodes.md) | fixed | While storage hangs, each segment costs half a second and a few idle threads. A replica finds its archive's files a second after its start. |
 | 536 | [One bad bit at each replica stopped all readers](536-rot-at-every-replica-stopped-readers.md) | fixed | More signature checks for one batch after a bad block. |
 | 537 | [After a cut, an audit with `--progress` called the log forked](537-a-cut-spoilt-an-audits-progress.md) | fixed | The file is twice as large. |

@@ -33,6 +33,13 @@ impl Held {
         &self.shown
     }
 
+    /// The hash of a block that is held.
+    pub fn hash_at(&self, position: Position) -> Option<Hash> {
+        let place = position.0.checked_sub(self.shown.state.position().0 + 1)? as usize;
+        let whole = self.whole.get(place).map(|update| update.hash);
+        whole.or_else(|| self.hashes.get(place - self.whole.len()).copied())
+    }
+
     pub fn push(&mut self, update: Update) {
         if self.hashes.is_empty() && self.has_room() {
             self.events += update.events.len();

@@ -41,6 +41,7 @@ pub mod records;
 mod release;
 mod reopening;
 pub mod roll_call;
+mod scout;
 pub mod snapshots;
 mod stored;
 pub mod tally;

@@ -293,6 +293,10 @@ impl Reader {
         self.blocks.progress().show_up_to(position.since(self.volume.base));
     }
 
+    pub(crate) fn runtime(&self) -> Handle {
+        self.runtime.clone()
+    }
+
     pub(crate) fn sight(&self) -> watch::Receiver<Sight> {
         self.sight.subscribe()
     }

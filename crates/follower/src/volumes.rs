@@ -31,6 +31,13 @@ impl Federation {
         Arc::clone(&volumes.wait_for(|known| known.len() > next).await.expect("the sender is borrowed")[next])
     }
 
+    /// Resolves once this volume is not the newest: it has ended, or was of a losing branch.
+    pub async fn leaves(&self, volume: &Volume) {
+        let is_another =
+            |known: &Vec<Arc<Volume>>| known.last().is_some_and(|it| it.namespace != volume.namespace);
+        let _ = self.volumes.subscribe().wait_for(is_another).await;
+    }
+
     /// The last position of this volume, if it is known to have ended.
     pub fn end_of(&self, volume: &Volume) -> Option<Position> {
         Some(self.volumes.borrow().get(volume.number as usize + 1)?.base)
@@ -134,7 +141,7 @@ impl Federation {
                 let volume = self.volume();
                 tokio::select! {
                     height = bulletin::Reader::live_height(self.cluster_of(&volume)) => return volume.base + height,
-                    _ = self.volume_after(&volume) => {}
+                    () = self.leaves(&volume) => {}
                 }
             }
         };

@@ -108,7 +108,7 @@ impl ReplicaWatch {
             tokio::select! {
                 _ = join_all(counting) => {}
                 _ = join_all(cluster.replicas.iter().map(|replica| self.keep_asking(&cluster, replica))) => {}
-                _ = self.federation.volume_after(&volume) => {}
+                () = self.federation.leaves(&volume) => {}
             }
         }
     }

@@ -43,19 +43,22 @@ pub(super) fn adopt_cuts(
     engine: &bulletin::Config,
 ) -> Result<Federation, Error> {
     let path = data_dir.join(FILE);
-    Folder { path: data_dir.into(), signer: None }.adopt(federation, Position(0), |state| {
-        let (own, volumes) =
-            (read(&path, decode_list)?.unwrap_or_default(), Vec::from_iter(state.volumes().cloned()));
-        let first_other = own.iter().zip(&volumes).position(|(own, kept)| own != kept);
-        let first_new = first_other.unwrap_or(volumes.len() - 1) as u64;
-        // Else it would give up the volumes that take those numbers, unarchived.
-        if first_kept(data_dir) > first_new {
-            set_first_kept(data_dir, first_new)?;
-        }
-        let forgotten = engine.forget_from(first_new);
-        let saved = forgotten.and_then(|()| service::write_atomically(&path, encode_list(&volumes)));
-        saved.map_err(|error| Error::file(data_dir, error))
-    })
+    Folder { path: data_dir.into(), signer: None, needs_every_block: false }.adopt(
+        federation,
+        Position(0),
+        |kept| {
+            let (own, volumes) = (read(&path, decode_list)?.unwrap_or_default(), kept.to_vec());
+            let first_other = own.iter().zip(&volumes).position(|(own, kept)| own != kept);
+            let first_new = first_other.unwrap_or(volumes.len() - 1) as u64;
+            // Else it would give up the volumes that take those numbers, unarchived.
+            if first_kept(data_dir) > first_new {
+                set_first_kept(data_dir, first_new)?;
+            }
+            let forgotten = engine.forget_from(first_new);
+            let saved = forgotten.and_then(|()| service::write_atomically(&path, encode_list(&volumes)));
+            saved.map_err(|error| Error::file(data_dir, error))
+        },
+    )
 }
 
 /// What a file holds, unless it is missing or damaged.

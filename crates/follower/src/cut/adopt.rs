@@ -12,10 +12,14 @@ use std::{
     time::Duration,
 };
 
-use federation::{Key, Position, RULES, State, rules::OtherRules};
+use federation::{Key, Position, RULES, State, Volume, rules::OtherRules};
 use tokio::time::{Instant, sleep};
 
-use super::{evidence, file::CutFile};
+use super::{
+    evidence,
+    file::CutFile,
+    install::{later_bookmark, verify_by_a_later_bookmark},
+};
 use crate::{
     Doubt, Error, Federation, Progress,
     anchor::Anchor,
@@ -38,12 +42,14 @@ pub struct Folder {
     pub path: PathBuf,
     /// The signer that has signed its snapshots.
     pub signer: Option<Key>,
+    /// Whether the node needs every block after its own snapshot, and so cannot go on from a later bookmark.
+    pub needs_every_block: bool,
 }
 
 /// What a cut that has passed leaves of a node's own log.
 struct Accepted {
-    /// The state after the last block that it keeps.
-    parent: Snapshot,
+    /// The volumes up to the one that it begins.
+    volumes: Vec<Arc<Volume>>,
     /// The node's snapshots up to here are of the branch that goes on.
     snapshots_to: Position,
     /// The same for its records.
@@ -59,12 +65,12 @@ fn last_end_among(records: &Records, state: &State) -> Position {
 
 impl Folder {
     /// The federation with each cut that this node has taken, or now takes. The node has shown its users the log up to `shown`.
-    /// `forget` must delete whatever else it has that does not lead to the state given, which is that after a cut.
+    /// `forget` must delete whatever else it has that does not lead to the volumes given, the last of which a cut begins.
     pub fn adopt(
         &self,
         federation: &Federation,
         shown: Position,
-        forget: impl Fn(&State) -> Result<(), Error>,
+        forget: impl Fn(&[Arc<Volume>]) -> Result<(), Error>,
     ) -> Result<Federation, Error> {
         let mut federation = with_finished_cuts(federation, &self.path)?;
         loop {
@@ -92,11 +98,10 @@ impl Folder {
             make_durable(&file.path).map_err(|error| Error::file(&file.path, error))?;
             service::disk::open(&taking).map_err(failed)?;
             self.drop_the_branch(&file, &accepted)?;
-            let mut state = State::clone(&accepted.parent.state);
-            state.apply_cut(&file.anchor(&federation.genesis.id).hash, file.cut());
-            forget(&state)?;
+            forget(&accepted.volumes)?;
             service::disk::rename(&taking, &note).map_err(failed)?;
-            tracing::warn!(term = %state.term(), position = %state.position(), "this node has taken a cut");
+            let (term, position) = (file.cut().term + 1, file.cut().position + 1);
+            tracing::warn!(%term, %position, "this node has taken a cut");
             federation.add_cut(file);
         }
     }
@@ -104,13 +109,15 @@ impl Folder {
     /// Fails with the earlier rules of the next cut, if the node has yet to come beyond those. Only their release can take that
     /// cut, and a later bookmark must not lead past it first.
     fn leave_to_its_release(&self, federation: &Federation) -> Result<(), Error> {
-        let rules = federation.next_cut_file().ok().flatten().map(|file| file.cut().rules);
-        match rules.filter(|rules| rules.0 < RULES.0) {
-            Some(rules) if self.snapshots(&federation.opening_state()?)?.next().is_none() => {
-                Ok(rules.check()?)
-            }
-            _ => Ok(()),
+        let Ok(Some(file)) = federation.next_cut_file() else { return Ok(()) };
+        // The file names only the rules after it, and the cut may be the upgrade.
+        let later = later_bookmark(&federation.supposing(&file)?, &file).ok().flatten();
+        let ended = later.and_then(|it| Some(it.state.volumes().nth(file.cut().volume as usize)?.rules));
+        let rules = ended.unwrap_or(file.cut().rules);
+        if rules.0 < RULES.0 && self.snapshots(&federation.opening_state()?)?.next().is_none() {
+            rules.check()?;
         }
+        Ok(())
     }
 
     /// Checks the file of the next cut, if there is one. `newest` is the node's state, if it runs.
@@ -123,8 +130,21 @@ impl Folder {
         let (mut own, records) = (federation.clone(), Records::at(&self.path));
         own.borrowed = vec![(self.path.join(crate::snapshots::FOLDER), self.signer)];
         let (supposed, anchor) = (own.supposing(&file)?, records.anchor()?);
-        let (parent, start) = supposed.replay_beside(file.last_kept(), &records)?;
-        supposed.check_cut(&file, &parent.state)?;
+        // A state of the branch that goes on: that after the last block that the cut keeps, or else a bookmark beyond it.
+        let (kept, start) = match supposed.replay_beside(file.last_kept(), &records) {
+            Ok((parent, start)) => {
+                supposed.check_cut(&file, &parent.state).map(|()| (parent, Some(start)))?
+            }
+            Err(error @ Error::NoWayTo(_)) if !self.needs_every_block => {
+                (verify_by_a_later_bookmark(&supposed, &file)?.ok_or(error)?, None)
+            }
+            Err(error) => return Err(error),
+        };
+        let (last_kept, mut after) = (file.last_kept(), State::clone(&kept.state));
+        if !file.is_passed_by(&after) {
+            after.apply_cut(&file.anchor(&federation.genesis.id).hash, file.cut());
+        }
+        let volumes = Vec::from_iter(after.volumes().take(file.cut().volume as usize + 2).cloned());
 
         let opening = Snapshot { state: Arc::new(own.opening_state()?), hash: [0; 32] };
         let newest = match newest {
@@ -137,26 +157,28 @@ impl Folder {
         };
         // An earlier release kept a bookmark from beyond the cut as the node's own.
         let is_too_late = |epoch| newest.has_relieved(epoch) && !file.is_passed_by(&newest);
-        if let Some(active) = parent.state.active().filter(|active| is_too_late(active.epoch)) {
+        let active = kept.state.epochs().rfind(|it| it.activated_at <= last_kept.position);
+        if let Some(active) = active.filter(|active| is_too_late(active.epoch)) {
             let problem =
                 format!("it is by the committee of epoch {}, which has been relieved", active.epoch);
             return Err(Error::file(&file.path, problem));
         }
         if self.signer.is_some() {
-            evidence::check_branch(&own, &self.path, &file, &parent)?;
+            evidence::check_branch(&own, &self.path, &file, &kept)?;
         }
 
-        let is_kept = |block: &_| supposed.leads(&parent.state, *block, parent.anchor(), None, |_| ());
+        let is_kept = |block: &Anchor| {
+            block.position <= last_kept.position
+                && supposed.leads(&kept.state, *block, kept.anchor(), None, |_| ())
+        };
         let mut snapshots = self.snapshots(&opening.state)?.map(|snapshot| snapshot.anchor());
         let snapshots_to =
-            snapshots.find(|it| *it == start || is_kept(it)).map_or(Position(0), |it| it.position);
-        let reached =
-            Some(parent.anchor()).filter(|last_kept| records.has(parent.state.volume(), *last_kept));
-        let records_to = reached.or(anchor.filter(is_kept)).map_or_else(
-            || snapshots_to.max(last_end_among(&records, &parent.state)),
-            |block| block.position,
-        );
-        Ok(Some((file, Accepted { parent: parent.clone(), snapshots_to, records_to })))
+            snapshots.find(|it| Some(*it) == start || is_kept(it)).map_or(Position(0), |it| it.position);
+        let reached = Some(last_kept).filter(|it| records.has(&volumes[file.cut().volume as usize], *it));
+        let records_to = reached
+            .or(anchor.filter(is_kept))
+            .map_or_else(|| snapshots_to.max(last_end_among(&records, &kept.state)), |block| block.position);
+        Ok(Some((file, Accepted { volumes, snapshots_to, records_to })))
     }
 
     /// Newest first.
@@ -168,10 +190,9 @@ impl Folder {
     fn drop_the_branch(
         &self,
         file: &CutFile,
-        Accepted { parent, snapshots_to, records_to }: &Accepted,
+        Accepted { volumes, snapshots_to, records_to }: &Accepted,
     ) -> Result<(), Error> {
-        let volume =
-            parent.state.volumes().rfind(|volume| volume.base <= *records_to).expect("one starts at 0");
+        let volume = volumes.iter().rfind(|volume| volume.base <= *records_to).expect("one starts at 0");
         let (records, height) = (Records::at(&self.path), records_to.since(volume.base));
         // Reports lag, so any of them may be confirmed although nothing here proves it.
         records.copy_aside((volume.number, height), file.cut().term + 1)?;

@@ -75,7 +75,7 @@ pub fn check_reaches(
     check(federation, data_dir, term, last_kept, |_, _| false)
 }
 
-/// The same, given the state after the last block that the cut keeps. A gap in the blocks at hand can hide another branch.
+/// The same, given the state after the last block that the cut keeps, or a later one. A gap in the blocks at hand can hide another branch.
 pub(super) fn check_branch(
     federation: &Federation,
     data_dir: &Path,

@@ -8,14 +8,14 @@ use std::{
 };
 
 use bulletin::export::Part;
-use federation::{Position, State, Volume};
+use federation::{Position, Volume};
 
 use super::{
     file::CutFile,
     make::{assemble, check_blocks, ends_its_volume, verify},
     refusal,
 };
-use crate::{Error, Federation, drafts::Drafts};
+use crate::{Error, Federation, drafts::Drafts, snapshots::Snapshot};
 
 /// A new node can replay this many blocks while the federation waits for it.
 const SHORT_LOG: Position = Position(100_000);
@@ -27,7 +27,9 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     let supposed = federation.supposing(&file)?;
     let (state, parent) = match verify(federation, path) {
         Ok(parent) => (Arc::clone(&parent.state), Some(parent)),
-        Err(error @ Error::NoWayTo(_)) => (verify_by_a_later_bookmark(&supposed, &file)?.ok_or(error)?, None),
+        Err(error @ Error::NoWayTo(_)) => {
+            (verify_by_a_later_bookmark(&supposed, &file)?.ok_or(error)?.state, None)
+        }
         Err(error) => return Err(error),
     };
     let place = federation.cut_path(file.cut().term + 1);
@@ -54,18 +56,25 @@ pub fn install(federation: &Federation, path: &Path) -> Result<PathBuf, Error> {
     drafts.publish(&whole).map(|()| place)
 }
 
-/// The state of a bookmark that has passed this very cut, and so vouches for it. That leaves only damage to look for.
-fn verify_by_a_later_bookmark(supposed: &Federation, file: &CutFile) -> Result<Option<Arc<State>>, Error> {
+/// The newest bookmark, if it has passed this very cut.
+pub(super) fn later_bookmark(supposed: &Federation, file: &CutFile) -> Result<Option<Snapshot>, Error> {
     let later = supposed.open_bookmark(|at| at > file.cut().position, &supposed.opening_state()?)?;
-    let Some(state) = later.map(|it| it.state).filter(|state| file.is_passed_by(state)) else {
-        return Ok(None);
-    };
+    Ok(later.filter(|it| file.is_passed_by(&it.state)))
+}
+
+/// Such a bookmark vouches for the cut. That leaves only damage to look for.
+pub(super) fn verify_by_a_later_bookmark(
+    supposed: &Federation,
+    file: &CutFile,
+) -> Result<Option<Snapshot>, Error> {
+    let Some(later) = later_bookmark(supposed, file)? else { return Ok(None) };
+    let state = &later.state;
     let Some(active) = state.epochs().rfind(|it| it.activated_at <= file.cut().position) else {
         return Ok(None);
     };
     file.signed.check_approvals(state.id(), &active.committee).map_err(|bad| refusal(file, bad))?;
     file.check_signatures(state.id())?;
-    check_blocks(supposed, file, &state).map(|()| Some(state))
+    check_blocks(supposed, file, state).map(|()| Some(later))
 }
 
 /// The longest sound export of each volume in a verified file and the one that is `there`, and whether that has any that may hold more.

@@ -3,14 +3,14 @@
 use std::{fs, sync::Arc};
 
 use federation::{Committee, Key, Position, State, Statement, Timestamp, genesis::Charter};
-use follower::{Doubt, Federation, Options, anchor::Anchor, tally::Tally};
+use follower::{Doubt, Federation, Follower, Options, anchor::Anchor, tally::Tally};
 use futures::future::join_all;
 use tokio::task::JoinSet;
 
 use crate::{
     dissent::report,
     member::Member,
-    site::{Site, eventually, patiently, unconfirmed, until},
+    site::{Site, eventually, follow_until, patiently, unconfirmed, until},
 };
 
 async fn run_signer(site: &Site, name: &str, member: &Member) -> JoinSet<()> {
@@ -183,4 +183,41 @@ async fn a_follower_goes_on_to_a_new_volume_while_other_threads_ask_for_its_doub
         site.amend(|_| ()).await;
         until(&mut follower, |update| update.state.volume().number == volume).await.unwrap();
     }
+}
+
+/// The signer is down while a volume ends, and the replica then loses its disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_gateway_leaves_a_lost_branch_that_has_crossed_the_end_of_a_volume() {
+    let site = Site::new();
+    let replica = site.start_replica();
+    let founded = site.make_key(&site.founder).await.position();
+    site.stop_the_stand_ins();
+    let start_signer = async || {
+        let mut signer = patiently(Follower::start(&site.afresh(), site.signer("signer"))).await.unwrap();
+        JoinSet::from_iter([async move { while signer.next().await.is_ok() {} }])
+    };
+    let mut signer = start_signer().await;
+    let mut gateway = patiently(Follower::start(&site.afresh(), Options::default())).await.unwrap();
+    until(&mut gateway, |update| update.state.position() > founded).await.unwrap();
+    signer.shutdown().await;
+    site.await_silence("signer");
+
+    let (progress, lost) = (gateway.progress(), site.amend(|_| ()).await.position());
+    follow_until(&mut gateway, || progress.newest().volume().number == 1).await;
+    replica.abort();
+    eventually(|| !service::DataDir::is_locked(site.path("b1"))).await;
+    eventually(|| fs::remove_dir_all(site.path("b1")).is_ok()).await;
+    let (writer, request) = (gateway.writer(follower::LINGER), site.request(&site.depositor));
+    let appended = tokio::spawn(async move { writer.append(request).await });
+    site.start_replica();
+    let _signer = start_signer().await;
+
+    let mut shown = gateway.state().position();
+    let is_beyond = |update: &follower::Update| {
+        assert_eq!((update.state.position(), update.state.volume().number), (shown + 1, 0));
+        shown = update.state.position();
+        shown > lost && update.caught_up
+    };
+    until(&mut gateway, is_beyond).await.unwrap();
+    follow_until(&mut gateway, || appended.is_finished()).await;
 }

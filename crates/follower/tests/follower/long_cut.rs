@@ -140,6 +140,13 @@ impl Log {
         self.write_with(name, &[self.tip.anchor(); 3], self.cut())
     }
 
+    fn bookmark_the_cut(&self) {
+        let (mut state, cut) = (federation::State::clone(&self.tip.state), self.cut());
+        let hash = cut.id(state.id()).0;
+        state.apply_cut(&hash, &cut);
+        self.site.afresh().save_bookmark(&Snapshot { state: state.into(), hash }).unwrap();
+    }
+
     /// Starts a node, and runs it until it has passed the cut.
     async fn take(&self, options: follower::Options) -> follower::Follower {
         let mut node = patiently(follower::Follower::start(&self.site.afresh(), options)).await.unwrap();
@@ -199,6 +206,56 @@ async fn a_new_machine_needs_only_what_install_has_left_on_one_with_the_archive(
     fs::remove_file(log.site.path("cut-1")).unwrap();
     cut::install(&log.site.afresh(), &file).unwrap();
     log.take(log.site.node("new")).await;
+}
+
+/// Neither the file nor the node has the blocks before the cut, and the only bookmark lies beyond it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_has_missed_a_cut_takes_it_on_the_word_of_a_later_bookmark() {
+    let log = Log::new(300);
+    let held = log.branch(100, 100, 4);
+    log.keep(150..300);
+    let file = log.write("final");
+    log.bookmark_the_cut();
+    cut::install(&log.site.afresh(), &file).unwrap();
+    fs::create_dir_all(log.site.path("sponsor/snapshots")).unwrap();
+    for options in [log.site.signer("holder"), log.site.node("sponsor")] {
+        assert_eq!(log.take(options).await.state().position(), Position(301));
+    }
+    assert!(fs::read(log.site.path("holder/before-cut-1/records/0/1")).unwrap() == held);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_bookmark_does_not_make_a_signer_give_up_a_block_which_it_can_prove_confirmed() {
+    let log = Log::new(300);
+    let held = log.branch(100, 101, 3);
+    log.keep(150..300);
+    let file = log.write("final");
+    log.bookmark_the_cut();
+    cut::install(&log.site.afresh(), &file).unwrap();
+    let start = patiently(follower::Follower::start(&log.site.afresh(), log.site.signer("holder"))).await;
+    assert!(matches!(start, Err(Error::NoCutFile(_))));
+    assert!(fs::read(log.site.path("holder/records/0/1")).unwrap() == held);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_missed_cut_that_is_the_upgrade_is_left_to_the_earlier_release() {
+    let (log, earlier) = (Log::new(300), federation::Rules(RULES.0 - 1));
+    let draft = log.write("draft");
+    let charter = Charter { rules: earlier, ..log.site.afresh().genesis.charter.clone() };
+    fs::write(log.site.path("genesis.toml"), charter.to_toml()).unwrap();
+    let mut state = log.site.afresh().opening_state().unwrap();
+    let cut = Cut { rules: RULES, ..state.cut(&[0; 32]) };
+    let approvals = log.members.iter().map(|it| cut.approve(state.id(), &it.custodian)).collect();
+    let hash = cut.id(state.id()).0;
+    state.apply_cut(&hash, &cut);
+    // A snapshot begins with the rules of the release that has taken it.
+    let state = state.restore(&[&[RULES.0 as u8], &state.snapshot()[1..]].concat()).unwrap();
+    cut::reseal(&draft, &SignedCut { cut, stops: Vec::new(), approvals }, &log.site.path("cut-1")).unwrap();
+    log.site.afresh().save_bookmark(&Snapshot { state: state.into(), hash }).unwrap();
+    fs::create_dir_all(log.site.path("sponsor/snapshots")).unwrap();
+    let start =
+        patiently(follower::Follower::start(&log.site.afresh(), log.site.node("sponsor"))).await.map(drop);
+    assert!(matches!(&start, Err(Error::Rules(other)) if other.0 == earlier), "{start:?}");
 }
 
 /// The drafter has only the end of the log, a second member only the middle, and a third only the start.
