@@ -1,6 +1,6 @@
 # 481. The descriptors miss counted dust
 
-**Status:** fixed
+**Status:** partly fixed. The answer says what it may miss, but a program that does not read `uncovered` still misses it.
 
 **Found by:** a tester of the clients (G11), at `3033b191`.
 

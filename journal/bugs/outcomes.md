@@ -235,7 +235,7 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | `deposit_burst` pays about ten accounts, where it paid 10,000 | **No:** the load is lighter |
 | [450](450-unsure-signers-stopped-the-log.md) | In `a_member_that_has_stopped_for_a_cut_denies_no_block_after_a_restart`, the other three signers are emptied, and no waiver is demanded | Its faults are harsher, and its demand is the promise. But the old form failed at once on a denial. **The new one may pass with bug [325](325-a-stopped-signer-denied-every-block.md) back,** if that signer's blocks reach the replicas before they vote. It should be seen to fail |
 | [538](538-an-audit-of-a-dropped-branch.md) | Two tests in `gateway/reserves.rs` use `settle_truly`, so their members confirm the log | Yes. Every assertion is kept. The old form passed an audit with all signers dead, which now fails on purpose |
-| [538](538-an-audit-of-a-dropped-branch.md) | `assert_is_found_out`, with its three tests, and `an_audit_counts_a_coin_once_…` are unchanged, and their signers stay dead | **No:** `ok` is now false whatever the lie. They still demand that the block or coin is listed, but no test shows that a misreported block fails an audit. They should assert `failure.reason` |
+| [538](538-an-audit-of-a-dropped-branch.md) | `assert_is_found_out`, with its three tests, and `an_audit_counts_a_coin_once_…` are unchanged, and their signers stay dead | **No:** `ok` is now false whatever the lie. They still demand that the block or coin is listed, but no test shows that a misreported block fails an audit. They now also demand a `failure.reason` other than that silence |
 | [538](538-an-audit-of-a-dropped-branch.md) | A live audit exits with 1 while too few members confirm its log | **It breaks a program that follows the last release's guide,** which said that no audit shows whether the members can sign. Such a program takes an outage for a failed audit. The changelog gives the step |
 | [481](481-descriptors-miss-counted-dust.md) | The expected failure became `descriptors_that_may_miss_older_dust_are_not_called_whole`, and promise A25 excepts `uncovered` | **Milder:** it demands the exact total, and the descriptor only from another gateway. A program that follows the last release's documents works as before, and still misses that dust unless it reads `uncovered` |
 | [671](671-a-position-went-back-after-a-start.md) | A gateway that is starting gives `position` 0, and gap G15 says so | Nothing was eased. The last release said that this position may go back, so no program that follows it breaks |

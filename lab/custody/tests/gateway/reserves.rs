@@ -441,6 +441,12 @@ async fn settle_truly(bank: &Bank) -> Result<u64> {
     Ok(height)
 }
 
+/// Whether an audit has failed for more than the silence of its members, which is the last thing that it objects to.
+fn fails_on_its_books(report: &Value) -> bool {
+    let reason = report["failure"]["reason"].as_str();
+    report["ok"] == false && reason.is_some_and(|reason| !reason.contains("it is sound so far"))
+}
+
 /// The audit names the block, also if one without a ledger has gone over it first, and again the next time.
 async fn assert_is_found_out(lie: impl Fn(&mut Summary, &mut Vec<Chunk>)) -> Result<()> {
     let bank = Bank::open(Options::quick()).await?;
@@ -449,7 +455,7 @@ async fn assert_is_found_out(lie: impl Fn(&mut Summary, &mut Vec<Chunk>)) -> Res
     assert!(audit::live(devnet.federation(), Some(&progress)).await?.ok);
     for more in [&[][..], &["--progress", "progress"], &["--progress", "progress"]] {
         let report = audit_at(devnet, &devnet.manifest().ledger, more).await?;
-        assert_eq!(report["ok"], false, "books that wrong a depositor have passed");
+        assert!(fails_on_its_books(&report), "books that wrong a depositor have passed: {report}");
         assert_eq!(report["blocks"]["misreported"][0]["height"], height, "{report}");
     }
     Ok(())
@@ -502,7 +508,7 @@ async fn an_audit_counts_a_coin_once_although_liars_have_reported_it_again() -> 
     let block = devnet.ledger().client().get_block_hash(height as u32).await?;
     let pruned = lacking(devnet, block, -1, "Block not available (pruned data)").await?;
     let report = audit_at(devnet, &pruned, &[]).await?;
-    assert_eq!(report["ok"], false, "one coin has been counted twice: {report}");
+    assert!(fails_on_its_books(&report), "one coin has been counted twice: {report}");
     assert_eq!(report["reserves"]["missing"], json!([coin]));
     Ok(())
 }
