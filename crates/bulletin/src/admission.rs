@@ -31,6 +31,11 @@ pub trait Admission: Send + Sync {
         Some(Confirmers::default())
     }
 
+    /// The members are known to have confirmed the last block of every volume before this one. It must not block.
+    fn first_volume_without_a_confirmed_end(&self) -> u64 {
+        0
+    }
+
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;

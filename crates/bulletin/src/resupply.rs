@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A replica that has started votes no sooner than three view timeouts later, which is 900 ms at least.
-const SHOW_EVERY: Duration = Duration::from_millis(250);
+pub(crate) const SHOW_EVERY: Duration = Duration::from_millis(250);
 /// Records are offered to a replica that has been short of them in this many looks. Till then its peers may be serving it.
 const STUCK_LOOKS: u32 = 3;
 /// A replica takes records from one holder at a time. This outlasts the turns of forty liars.
@@ -78,10 +78,7 @@ impl Cluster {
         let stuck = |address| async move {
             let (mut link, mut last) = (wire::connect(address, self.namespace).await?, (0, 0));
             loop {
-                timeout(PATIENCE, link.1.write_all(&newest.show())).await??;
-                // Only an answer shows that the link is alive. A host that has lost power closes nothing.
-                let (head, _) = timeout(PATIENCE, self.ask_head(None, &mut link)).await??;
-                let height = head.certified.map_or(0, |(header, _)| header.height);
+                let height = self.show(newest, &mut link).await?;
                 last = (height, if last.0 == height || !is_a_fork() { last.1 + 1 } else { 1 });
                 if height < newest.height && last.1 >= STUCK_LOOKS {
                     return io::Result::Ok(link);
@@ -102,6 +99,14 @@ impl Cluster {
         };
         join_all(self.replicas.iter().map(|replica| keep_offering(&replica.client_address))).await;
         pending().await
+    }
+
+    /// Shows the `newest` block once, and gives the height of the replica's head.
+    pub(crate) async fn show(&self, newest: &Certified, link: &mut Connection) -> io::Result<u64> {
+        timeout(PATIENCE, link.1.write_all(&newest.show())).await??;
+        // Only an answer shows that the link is alive. A host that has lost power closes nothing.
+        let (head, _) = timeout(PATIENCE, self.ask_head(None, link)).await??;
+        Ok(head.certified.map_or(0, |(header, _)| header.height))
     }
 
     /// Offers the replica at this address the `records` up to the `newest`, for one turn. It fails only if nobody answers there.

@@ -50,6 +50,12 @@ impl Admission for Hook {
         Some(Confirmers { base, position: state.position().0, committees: committees.collect() })
     }
 
+    fn first_volume_without_a_confirmed_end(&self) -> u64 {
+        let Some(state) = self.state.borrow().clone() else { return 0 };
+        let confirmed = state.confirmed_on_the_log();
+        state.volumes().rfind(|it| it.base <= confirmed).map_or(0, |it| it.number)
+    }
+
     fn urgent(&self) -> bool {
         self.state.borrow().as_ref().is_some_and(|state| state.is_urgent())
     }

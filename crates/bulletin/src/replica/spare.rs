@@ -14,7 +14,7 @@ use crate::Record;
 const STILL_AFTER: Duration = Duration::from_secs(2);
 const QUEUED_RECORDS: usize = 4;
 
-/// Offers its blocks whenever the log stands still, until a later volume has begun.
+/// Offers its blocks whenever the log stands still, until a later volume has begun. [`super::former`] goes on from there.
 pub(super) async fn give_what_it_shows(shelf: &Shelf, node: &Node) -> Infallible {
     let keep_offering = async {
         loop {
@@ -44,7 +44,7 @@ async fn offer_once_still(node: &Node) -> Infallible {
     cluster.resupply_voters(&newest, |from| stream(Arc::clone(&node.log), from, newest.height)).await
 }
 
-fn stream(log: Arc<Log>, from: u64, last: u64) -> mpsc::Receiver<Record> {
+pub(super) fn stream(log: Arc<Log>, from: u64, last: u64) -> mpsc::Receiver<Record> {
     let (sender, receiver) = mpsc::channel(QUEUED_RECORDS);
     thread::spawn(move || {
         (from.max(1)..=last).try_for_each(|height| sender.blocking_send(log.record(height).ok()?).ok())
