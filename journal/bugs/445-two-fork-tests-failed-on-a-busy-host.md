@@ -8,7 +8,7 @@
 
 It then failed twice in 37 runs on starved cores, waiting for the emptied replicas to name the stopped signer. They had gone on from the holders' last block without that. By reading, holders that have seen no head beyond their own can catch up beside emptied replicas, and then nobody need wait. So the test now lets the false branch outgrow the true one before the members return. Its demands are the same, and that failure did not come again in 96 runs.
 
-**One of those 96 still ended in a fork,** and all four replicas halted. All had voted from the same block, and the three old disks each blocked a leader for equivocating. So the fourth's journal seems to have held a notarization from a view that they then ran again, which is the gap of [bug 640](640-a-voter-without-the-certificate.md). The test could empty the fourth's engine, since it needs only a false branch that grows. That has not been tried.
+**One of those 96 still ended in a fork,** and all four replicas halted. All had voted from the same block, and the three old disks each blocked a leader for equivocating. So the fourth's journal seems to have held a notarization from a view that they then ran again, which is the gap of [bug 640](640-a-voter-without-the-certificate.md). The test needs only a false branch that grows, so it now empties the fourth's engine and keeps its log. No disk then has a vote beyond the blocks that they start from. Its demands are the same.
 
 **`replicas_that_have_forked_below_a_confirmed_block_serve_again_after_a_cut`** waited 180 s for the false branch to outgrow the true one. The false one has no load, so after 15 s it makes one block in 2.5 s, and reaches about 220 blocks. The true one had 140 to 146 in four later runs, which passed. On a slow host it runs under load for longer, and so gets out of reach. The test now sends the false branch requests for dust until it is the longer one.
 

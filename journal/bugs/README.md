@@ -276,6 +276,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |
 | 640 | [The last holder of a block can lack its certificate](640-a-voter-without-the-certificate.md) | open | Nothing yet. |
+| 641 | [Former replicas began a rival log beside a later one that had every block](641-former-replicas-began-a-rival-log.md) | partly fixed | A replica keeps a link to each former one, and keeps dialling those that are gone. |
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |

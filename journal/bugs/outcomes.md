@@ -230,6 +230,7 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [443](443-a-void-motion-outlives-the-upgrade.md) | A test that approvals outlive the upgrade now demands the opposite | Yes. It has the same stored state, and shows that new approvals count. The old demand was the bug |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | In `…_although_one_member_never_had_it`, the false branch outgrows the true one before the members return. In `replicas_that_have_forked_below_…` it gets a load | The second: yes, since the load only sets the stage. The first demands the same, but **no longer meets a false branch that is the shorter one.** Only reading says that its old form was wrong. It can still fail by bug [640](640-a-voter-without-the-certificate.md), as one run of 96 seems to have |
 | [508](508-a-head-leaves-out-the-engines-blocks.md) | `…_if_the_members_come_from_images` kills the last replica once it has served the confirmed blocks, and no longer waits for its archive | Stricter than its last form. It does not meet [640](640-a-voter-without-the-certificate.md), as its first could, and that bug has its own expected failure. The demands are the same, and two new tests add harsher faults |
+| [445](445-two-fork-tests-failed-on-a-busy-host.md) | The two tests `a_confirmed_entry_outlives_…` of the replicas' disks empty the engine of the replica that keeps its log | Their demands are the same. They no longer meet [640](640-a-voter-without-the-certificate.md) by chance. No second reader has checked them |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | The test of a gateway's clock waits until the other gateway shows the block | The old form asked for more than promise C1. But by then the tested gateway nearly always has the block too, so **the new one may miss a gateway that does not wait.** It should be seen to fail |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | `Devnet::cut` leaves out any signer whose stop is refused with a doubt | **No:** a false refusal passes |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | `deposit_burst` pays about ten accounts, where it paid 10,000 | **No:** the load is lighter |
