@@ -24,4 +24,4 @@ Only the last was built.
 
 **The next segment is shown before the replica knows of it.** A replica holds a hello for an unknown segment for a second. So a certificate is waiting when it opens the next one, in which it might otherwise vote at once.
 
-**A founding got no extra wait.** A second of listening would widen the margin for emptied replicas, which are dialled every 250 ms. But it would change every founding, and close none of [the gaps that are left](bugs/641-former-replicas-began-a-rival-log.md).
+**A replica listens for a second before it begins a segment anew.** We first left that out, and guessed that dialling every 250 ms was soon enough. The tester's script with emptied disks and one holder then still founded a rival log. Old disks wait three view timeouts anyway. The second counts from the last witness's answer, so founders still begin together. A segment that opens while its replicas run does not wait.

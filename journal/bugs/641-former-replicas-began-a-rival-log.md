@@ -6,7 +6,7 @@
 
 **Cause.** A starting replica asks only the replicas of the segment that its disk knows. One that this segment does not list fell silent about it once the next had begun.
 
-**Fix.** A replica keeps a link to each replica of the finished segments that do not list it. To one that does not know today's segment it shows their confirmed ends, and hands over the blocks. See [entry 111](../111-a-later-replica-speaks-up.md).
+**Fix.** A replica keeps a link to each replica of the finished segments that do not list it. To one that does not know today's segment it shows their confirmed ends, and hands over the blocks. A replica that knows of no block listens for a second before it votes. See [entry 111](../111-a-later-replica-speaks-up.md).
 
 **Test.** `a_later_replica_gives_a_former_one_each_volume_back`. `a_later_replica_forces_no_unconfirmed_end_on_a_former_one` guards the other side.
 
@@ -20,4 +20,4 @@
 
 **Expected failure.** `known_bug_641_former_replicas_wait_for_a_later_one_that_is_down`.
 
-**Cost.** For as long as it keeps such a segment, a replica asks each of its replicas for a head once a second, and dials one that is gone four times a second. One that listens but does not know today's segment gets up to 21 connections a second, and counts most as malformed requests.
+**Cost.** A founding, and the first block after a cut, take a second longer. For as long as it keeps such a segment, a replica asks each of its replicas for a head once a second, and dials one that is gone four times a second. One that listens but does not know today's segment gets up to 21 connections a second, and counts most as malformed requests.
