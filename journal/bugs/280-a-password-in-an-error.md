@@ -1,6 +1,6 @@
 # 280. A URL given in place of a file was echoed with its password
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Cause.** Only usage errors hid URLs. An error about a file quotes the file's name.
 
