@@ -8,7 +8,9 @@
 
 **Fix.** A replica keeps a link to each replica of the finished segments that do not list it. To one that does not know today's segment it shows their confirmed ends, and hands over the blocks. A replica that knows of no block listens for a second before it votes. See [entry 111](../111-a-later-replica-speaks-up.md).
 
-**Test.** `a_later_replica_gives_a_former_one_each_volume_back`. `a_later_replica_forces_no_unconfirmed_end_on_a_former_one` guards the other side.
+**Test.** `a_later_replica_gives_a_former_one_each_volume_back`, whose first form was seen to fail without the fix. `a_later_replica_forces_no_unconfirmed_end_on_a_former_one` guards the other side. The tester's script held in 7 of 7 runs: from backups, with emptied disks, and with all four replicas replaced.
+
+The first form of that test timed out once in 21 runs, and its message was not kept. By its timing it was still staging: it ended the last volume, and then waited for the holder to copy that and to vote alone in the next. **The cause was not found.** The test now ends a volume only once the holder has its blocks, and the holder stays a spare. It demands the same.
 
 **Left.** Nobody waits for a replica that no old disk has heard of. So the block is still lost if no later replica shows the old segment's end before the former ones vote. That is so if each of them:
 
