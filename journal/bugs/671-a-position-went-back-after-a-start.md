@@ -12,4 +12,6 @@
 
 **Test.** `a_gateway_that_has_just_started_names_no_position`.
 
+CI then failed `a_gateway_that_has_not_caught_up_since_its_start_does_not_judge_by_an_old_backlog`, which waited for the position in a 503. It now waits for the same position in `known`, with the same faults and demand.
+
 **Cost.** Those answers do not show how far a replay has come.

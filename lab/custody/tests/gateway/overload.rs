@@ -14,7 +14,7 @@ use tokio::{
     net::{TcpSocket, TcpStream},
 };
 
-use crate::bank::*;
+use crate::{bank::*, bookmark::get};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn while_payouts_are_behind_new_requests_are_turned_away_unchecked_and_old_ones_are_answered()
@@ -63,8 +63,9 @@ async fn a_gateway_that_has_not_caught_up_since_its_start_does_not_judge_by_an_o
     eventually("the log to stand still", noticed).await?;
     bank.devnet.start("g1").await?;
     let has_replayed_it = async || {
-        let position = bank.gateways[0].status().await.err()?.problem()?.position;
-        (position >= backlogged).then_some(())
+        let overview = get(&bank, "g1", "overview").await.ok()?;
+        let position = overview["known"]["status"]["position"].as_u64()?;
+        (overview["caught_up"] == false && position >= backlogged.0).then_some(())
     };
     eventually("the gateway to read the backlog again", has_replayed_it).await?;
     assert_eq!(verdict(&bank.ask_once(0, &bank.request(1, 10_000)).await), "503 catching_up");
