@@ -30,6 +30,9 @@ pub struct Cluster {
     /// Other client addresses that may have a copy of the log, for when the replicas are gone. They are not trusted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mirrors: Vec<String>,
+    /// Whether the release that votes in this bulletin hangs up on a certificate that is shown with its header.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub takes_bare_certificates: bool,
 }
 
 /// One replica's public key and addresses. An address is `host:port`; the host may be a DNS name.

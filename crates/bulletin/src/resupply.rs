@@ -38,9 +38,10 @@ pub struct Certified {
 }
 
 impl Certified {
-    /// The request that shows it to a replica.
-    pub(crate) fn show(&self) -> Bytes {
-        Request::Show(Some(self.header), self.certificate.clone()).frame()
+    /// The request that shows it to a replica of this cluster.
+    pub(crate) fn show(&self, cluster: &Cluster) -> Bytes {
+        let header = (!cluster.takes_bare_certificates).then_some(self.header);
+        Request::Show(header, self.certificate.clone()).frame()
     }
 }
 
@@ -103,7 +104,7 @@ impl Cluster {
 
     /// Shows the `newest` block once, and gives the height of the replica's head.
     pub(crate) async fn show(&self, newest: &Certified, link: &mut Connection) -> io::Result<u64> {
-        timeout(PATIENCE, link.1.write_all(&newest.show())).await??;
+        timeout(PATIENCE, link.1.write_all(&newest.show(self))).await??;
         // Only an answer shows that the link is alive. A host that has lost power closes nothing.
         let (head, _) = timeout(PATIENCE, self.ask_head(None, link)).await??;
         Ok(head.certified.map_or(0, |(header, _)| header.height))

@@ -136,6 +136,7 @@ mod tests {
             namespace: [0; 32],
             replicas,
             mirrors: Vec::new(),
+            takes_bare_certificates: false,
             bytes_per_s: std::num::NonZero::<u32>::MAX,
         }
         .is_foreign()

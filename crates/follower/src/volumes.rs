@@ -60,6 +60,8 @@ impl Federation {
             replicas,
             bytes_per_s: bytes_per_s.unwrap_or(NonZeroU32::MAX),
             mirrors: mirrors.into_iter().collect(),
+            // Replicas that return from backups of such a volume run its release.
+            takes_bare_certificates: volume.rules.0 < 4,
         }
     }
 

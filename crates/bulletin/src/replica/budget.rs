@@ -154,6 +154,7 @@ mod tests {
             namespace: [0; 32],
             replicas: Vec::new(),
             mirrors: Vec::new(),
+            takes_bare_certificates: false,
             bytes_per_s: 100_000.try_into().unwrap(),
         };
         Budget::new(&cluster, 4, 2)

@@ -156,3 +156,29 @@ async fn a_signer_gives_finished_volumes_back_while_the_log_grows() {
     let ends = lose_the_replica_in_the_third_volume(&site, true).await;
     assert_all_comes_back(&site, ends).await;
 }
+
+/// Replicas that return from a backup of such a volume run the earlier release, which hangs up on any other form.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_volume_of_rules_3_is_shown_bare_certificates() {
+    let site = Site::new();
+    let federation = site.afresh();
+    for (rules, kind) in [(3, 0x07), (4, SHOW)] {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let volume = federation::Volume { rules: federation::Rules(rules), ..(*federation.volume()).clone() };
+        let mut cluster = federation.cluster_of(&volume);
+        cluster.replicas[0].client_address = listener.local_addr().unwrap().to_string();
+        let after_the_hello = async {
+            let (mut link, mut frame) = (listener.accept().await.unwrap().0, Vec::new());
+            for _ in 0..2 {
+                frame = vec![0; link.read_u32().await.unwrap() as usize];
+                link.read_exact(&mut frame).await.unwrap();
+            }
+            frame[0]
+        };
+        let block = bulletin::Certified::default();
+        tokio::select! {
+            never = cluster.resupply(&block, || false, |_| tokio::sync::mpsc::channel(1).1) => match never {},
+            sent = after_the_hello => assert_eq!(sent, kind, "rules {rules}"),
+        }
+    }
+}

@@ -101,7 +101,13 @@ async fn accounts_whose_places_are_free_do_not_hold_up_one_that_pays() -> Result
     let [peer_address, client_address] = [0, 1].map(|port| ports.address(port).to_string());
     let replicas = vec![ReplicaInfo { name: "b1".into(), key: key.public(), peer_address, client_address }];
     let bytes_per_s = (256 * REQUESTS_PER_S as u32).try_into()?;
-    let cluster = Cluster { namespace: [7; 32], replicas, bytes_per_s, mirrors: Vec::new() };
+    let cluster = Cluster {
+        namespace: [7; 32],
+        replicas,
+        bytes_per_s,
+        mirrors: Vec::new(),
+        takes_bare_certificates: false,
+    };
     let states = watch::Sender::new(Arc::clone(&state));
     let hook = Hook { state: states.subscribe(), honest: honest.public().into(), seen_ms: u64::MAX.into() };
     let hook = Arc::new(hook);

@@ -65,7 +65,7 @@ async fn a_gateway_that_has_not_caught_up_since_its_start_does_not_judge_by_an_o
     let has_replayed_it = async || {
         let overview = get(&bank, "g1", "overview").await.ok()?;
         let position = overview["known"]["status"]["position"].as_u64()?;
-        (overview["caught_up"] == false && position >= backlogged.0).then_some(())
+        (position >= backlogged.0 && bank.gateways[0].status().await.is_err()).then_some(())
     };
     eventually("the gateway to read the backlog again", has_replayed_it).await?;
     assert_eq!(verdict(&bank.ask_once(0, &bank.request(1, 10_000)).await), "503 catching_up");

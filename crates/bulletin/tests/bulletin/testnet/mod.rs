@@ -60,6 +60,7 @@ impl Testnet {
         };
         let cluster = Cluster {
             mirrors: Vec::new(),
+            takes_bare_certificates: false,
             namespace: [7; 32],
             replicas: (0..replicas).map(info).collect(),
             bytes_per_s: BYTES_PER_S,
