@@ -163,7 +163,7 @@ async fn a_volume_of_rules_3_is_shown_bare_certificates() {
     let site = Site::new();
     let federation = site.afresh();
     for (rules, kind) in [(3, 0x07), (4, SHOW)] {
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let volume = federation::Volume { rules: federation::Rules(rules), ..(*federation.volume()).clone() };
         let mut cluster = federation.cluster_of(&volume);
         cluster.replicas[0].client_address = listener.local_addr().unwrap().to_string();
