@@ -8,7 +8,7 @@
 
 `custody bench handover --seed N --json`. Every run was correct and refused nothing. Each cell has its runs in order.
 
-| Seeds 9401 to 9403 | Release | `aa6ed334`, the last change of the product |
+| Seeds 9401 to 9403 | Release | `aa6ed334` |
 |---|---|---|
 | wait, ms | 144, 140, 132 | 148, 141, 140 |
 | median wait, ms | 78, 75, 76 | 73, 76, 74 |
@@ -53,10 +53,10 @@ Outside testers ran the release five times on another quiet host without IFMA, a
 | `fee-market`, 20 s blocks | 19.97, 19.97 | 19.99, **19.35** | 1.31, **1.95** | 0.44, 0.44 |
 | the same, a block a second | 19.63, 19.63 | 18.63, **17.95** | 1.09, **1.77** | 0.40, 0.40 |
 
-The other scenarios gave the same figures to two decimals. So the sponsor pays half as much again, or a little more, in a spike on a fast ledger, and about the same at Bitcoin's pace. We did not trace which fix does that. The sponsor's fixes 704 to 706 came after these runs.
+The other scenarios gave the same figures to two decimals. So the sponsor pays half as much again, or a little more, in a spike on a fast ledger, and about the same at Bitcoin's pace. We did not trace which fix does that. At `aa6ed334` the fee markets gave the same figures.
 
 Seeds 1 to 5 with the default reserves, and 9201 to 9203, agreed. In `year` the sponsor paid 12.5 BTC against 11.9 on the first, and 11.9 against 11.7 on the second. Its dearest month took 5.1 BTC at most, so the guide's 7 BTC still do, and so do the reserve's 20.
-Both commits exited with 1 on those seeds, by a fault of the benchmark's `year` ([bug 685](bugs/685-the-year-counted-evicted-deposits.md)).
+Both commits exited with 1 on those seeds, by a fault of the benchmark's `year` ([bug 685](bugs/685-the-year-counted-evicted-deposits.md)). At `aa6ed334` the default command exits with 0.
 
 ## What no benchmark shows
 

@@ -331,6 +331,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 720 | [The outside checker counted small coins whole](720-the-checker-counted-small-coins-whole.md) | fixed | Nothing to the system. |
 | 725 | [A certificate of a dead branch took the vote from every replica that restarted](725-a-dead-branch-took-the-vote.md) | fixed | 80 bytes for each certificate that is shown. |
 | 726 | [After a pause, a replica archived nothing for four times as long](726-a-long-try-stopped-the-archive.md) | fixed | Long tries that fail are repeated sooner. |
+| 727 | [Replicas of rules 3 hung up on the new way to show a block](727-an-earlier-release-hung-up.md) | fixed | Nothing. |
+| 728 | [A signer that joined after a backup can speak too late](728-a-later-signer-speaks-too-late.md) | open | Nothing yet. |
 
 ## What the fixes cost together
 

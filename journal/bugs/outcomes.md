@@ -249,6 +249,8 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [720](720-the-checker-counted-small-coins-whole.md) | `transactions.batched` works out the gap by the protocol's rule | The old bound was wrong. The new one catches more late closes in the same record. No second reader has checked it |
 | [480](480-released-dust-is-listed-twice.md) | The tester's script G3 takes `archived` for the old cursor, and walks anew | Fair: the last release documents that answer, each walk must meet the deposit once, and that release still fails. It shows no repeat, and not that the cursor goes on. Its control should not take `archived` |
 | [523](523-commands-failed-after-a-renewal.md) | The tester's script O6 takes the guide's new last step, and has `keys new sponsor` for `init --sponsor`, and `--name` for `join` | Fair for the other four steps. **Milder for these two:** they follow the new guide, which avoids the old commands. `init` still insists on the first card. The copy was not run against the last release |
+| [641](641-former-replicas-began-a-rival-log.md) | Both tests `a_confirmed_entry_outlives_…` empty replica 3's engine | Yes, in their demands. They no longer reach the form of bug 640 in which two branches become final |
+| [671](671-a-position-went-back-after-a-start.md) | The test of an old backlog reads the replay's position from the overview | It was slightly milder, so it now also waits for `status` to fail, as the reader asked |
 
 ## Where the documents contradicted themselves, or promised less
 
