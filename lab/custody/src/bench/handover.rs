@@ -13,7 +13,7 @@ use harness::{
     Devnet, Options, Role,
     bench::handover::{Plan, Report, replicas_traffic},
     history::{ENDLESS, Wait},
-    network::{Network, Shape},
+    network::{Network, Places, Shape},
 };
 
 use crate::{
@@ -85,7 +85,9 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
         (options.depositors / 2).max(options.addresses.into()).clamp(256, 1 << 25)
     );
     let addresses = options.addresses.min(options.coins.try_into()?);
-    let options = &Options { addresses, set: [&[step], &options.set[..]].concat(), ..options.clone() };
+    let providers = options.providers || plan.shape.places == Some(Places::Providers);
+    let options =
+        &Options { addresses, providers, set: [&[step], &options.set[..]].concat(), ..options.clone() };
     let devnet = match attach {
         Some(dir) => open(dir)?,
         None => Devnet::scratch(

@@ -52,6 +52,7 @@ impl Machines {
             role: Role::Signer,
             host: twin_ports.address(0).ip().to_string(),
             ports: twin_ports.range().collect(),
+            provider: None,
             metrics_port: twin_ports.address(1).port(),
             data_dir: Path::new(TWIN).join(DATA),
             command: vec!["signer".into(), "--config".into(), format!("{TWIN}/{CONFIG}")],

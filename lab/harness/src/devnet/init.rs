@@ -80,7 +80,7 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     for node in &nodes {
         match node.role {
             Role::Ledger => save_config(dir, node, &ledger),
-            Role::Bulletin => save_config(dir, node, &replica_config(node, &follower, options.regions)),
+            Role::Bulletin => save_config(dir, node, &replica_config(node, &follower, options.has_regions())),
             Role::Signer => save_config(dir, node, &signer_config(node, &follower, ledger_url(&node.name))),
             Role::Gateway => save_config(dir, node, &gateway_config(node, &follower, of(Role::Sponsor))),
             Role::Sponsor => save_config(dir, node, &sponsor_config(node, &follower, ledger_url(&node.name))),

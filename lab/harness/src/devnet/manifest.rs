@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use federation::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::layout::MANIFEST;
+use super::{Provider, layout::MANIFEST};
 
 /// The contents of `devnet.json`. Paths are relative to its folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,9 @@ pub struct Node {
     pub role: Role,
     /// Where it runs.
     pub host: String,
+    /// Who hosts it, if the devnet has providers. The ledger that all share is nobody's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provider: Option<Provider>,
     /// Every port that it listens on. A replica's first is for its peers, and its second for clients.
     pub ports: Vec<u16>,
     /// The one of them that serves `/metrics`, `/healthz` and `/readyz`.

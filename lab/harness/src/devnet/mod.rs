@@ -14,6 +14,7 @@ mod options;
 mod placement;
 mod probes;
 mod process;
+mod providers;
 mod readiness;
 mod renewal;
 pub(crate) mod signals;
@@ -38,6 +39,7 @@ use ledger::sim::Sim;
 pub use manifest::{Manifest, Node, Role};
 pub use options::{Options, Usage, expand_names, expand_replicas};
 pub use probes::Metrics;
+pub use providers::Provider;
 use rustix::process::Signal;
 use tempfile::TempDir;
 pub use votes::{Amendment, Carried, Rotation};
@@ -168,6 +170,16 @@ impl Devnet {
     /// Their names.
     pub fn names(&self, role: Role) -> Vec<String> {
         self.with_role(role).map(|node| node.name.clone()).collect()
+    }
+
+    /// Whether its nodes are dealt to five providers.
+    pub fn has_providers(&self) -> bool {
+        self.nodes().iter().any(|node| node.provider.is_some())
+    }
+
+    /// The nodes that this provider hosts.
+    pub fn at(&self, provider: Provider) -> impl Iterator<Item = &Node> {
+        self.nodes().iter().filter(move |node| node.provider == Some(provider))
     }
 
     /// The node with this name.

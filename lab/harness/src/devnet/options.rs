@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, path::PathBuf};
 
-use clap::{Args, Command, FromArgMatches, value_parser};
+use clap::{Args, Command, FromArgMatches, builder::ArgPredicate, value_parser};
 use federation::Params;
 use operator::links::Links;
 use serde::{Serialize, de::DeserializeOwned};
@@ -38,16 +38,16 @@ pub struct Options {
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=1_000))]
     pub spares: u16,
     /// Bulletin replicas, named b1 to bN.
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..=64))]
+    #[arg(long, value_name = "N", default_value_t = 4, default_value_ifs = at_providers("7"), value_parser = value_parser!(u16).range(1..=64))]
     pub replicas: u16,
     /// Further replicas, which no volume lists yet.
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u16).range(..=1_000))]
     pub spare_replicas: u16,
     /// Gateways, named g1 to gN.
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
+    #[arg(long, value_name = "N", default_value_t = 1, default_value_ifs = at_providers("5"), value_parser = value_parser!(u16).range(1..=64))]
     pub gateways: u16,
     /// Sponsors, named p1 to pN. With none, nothing raises the fee of a stuck transaction.
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(..=64))]
+    #[arg(long, value_name = "N", default_value_t = 1, default_value_ifs = at_providers("2"), value_parser = value_parser!(u16).range(..=64))]
     pub sponsors: u16,
     /// Coins to generate, with heavy-tailed amounts.
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=10_000_000))]
@@ -80,12 +80,26 @@ pub struct Options {
     /// Give the bulletin and the batches their timing for nodes in several regions, with the replicas far apart or near.
     #[arg(long)]
     pub regions: bool,
+    // It is off because a devnet is normally on one host. Turn it on to lay out many hosts as `bench handover --network
+    // providers` lays out one. It only measures (journal/125-a-ledger-node-at-each-provider.md).
+    /// Deal the nodes in turn to five providers: east, west, europe, asia and south. Implies --regions, seven replicas,
+    /// five gateways and two sponsors. It delays nothing by itself.
+    #[arg(long)]
+    pub providers: bool,
+    /// Give each provider this many members, in that order, such as 33,27,20,12,8. Implies --providers.
+    #[arg(long, value_name = "LIST", value_delimiter = ',', action = clap::ArgAction::Set)]
+    pub provider_sizes: Option<Vec<u16>>,
     /// The links' speed in Mbit/s, if the log's budget must suit them. It caps nothing by itself.
     #[arg(skip)]
     pub link_mbit: Option<u32>,
     /// Set a genesis or ledger parameter. They are listed below.
     #[arg(long, value_name = "NAME=VALUE")]
     pub set: Vec<String>,
+}
+
+/// Another default, for a devnet with providers.
+fn at_providers(value: &'static str) -> [(&'static str, ArgPredicate, &'static str); 2] {
+    [("providers", "true".into(), value), ("provider_sizes", ArgPredicate::IsPresent, value)]
 }
 
 /// The command line's defaults.
@@ -121,6 +135,15 @@ impl Options {
         self
     }
 
+    /// Whether the nodes are dealt to five providers.
+    pub fn has_providers(&self) -> bool {
+        self.providers || self.provider_sizes.is_some()
+    }
+
+    pub(super) fn has_regions(&self) -> bool {
+        self.regions || self.has_providers()
+    }
+
     /// The genesis parameters and the ledger's config. What is not set suits what is, and a vault of so many `coins`.
     pub(super) fn parameters(
         &self,
@@ -130,7 +153,7 @@ impl Options {
         let (set, ledger) = self.apply(&Params::default(), &ledger)?;
         let paced = set.clone().paced();
         let is_batched_by_log =
-            self.regions && paced.batch_interval_ms == Params::default().batch_interval_ms;
+            self.has_regions() && paced.batch_interval_ms == Params::default().batch_interval_ms;
         let suited = Params {
             batch_interval_ms: if is_batched_by_log {
                 REGIONS_BATCH_INTERVAL_MS

@@ -12,6 +12,7 @@ use service::Ports;
 use super::{
     Node, Options, Role, Usage,
     layout::{CONFIG, DATA, LEDGER},
+    providers::Deal,
 };
 
 /// Names every node, the ledger first, and gives it a host and ports that no other node has on any host.
@@ -53,6 +54,7 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
         Node {
             role,
             host: hosts.get(&name).cloned().unwrap_or(Ipv4Addr::LOCALHOST.to_string()),
+            provider: None,
             metrics_port: ports[ports.len() - 1],
             ports,
             data_dir: Path::new(&name).join(DATA),
@@ -61,7 +63,11 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
             name,
         }
     };
-    Ok((kinds.into_iter().map(place).collect(), reserved))
+    let (mut nodes, deal): (Vec<Node>, _) = (kinds.into_iter().map(place).collect(), Deal::of(options)?);
+    for role in nodes[1..].chunk_by_mut(|one, next| one.role == next.role) {
+        role.iter_mut().enumerate().for_each(|(index, node)| node.provider = deal.provider(node.role, index));
+    }
+    Ok((nodes, reserved))
 }
 
 fn read_hosts(file: &Path) -> Result<BTreeMap<String, String>> {

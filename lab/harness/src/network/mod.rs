@@ -35,8 +35,8 @@ pub use self::{
     shape::{Places, Shape},
     wiretap::Wiretap,
 };
-pub(crate) use self::{relay::Effect, shape::Region, wiring::names};
-use crate::{Devnet, Role, lock};
+pub(crate) use self::{relay::Effect, wiring::names};
+use crate::{Devnet, Role, devnet::Usage, lock};
 
 /// Enough for 15,000 connections of clients, and for those that they abandon during the longest cut.
 const PROCESSES: usize = 8;
@@ -88,6 +88,9 @@ impl Network {
         exposed: &[String],
         attackers: &[&str],
     ) -> Result<Self> {
+        if shape.has_regions() && devnet.has_providers() != (shape.places == Some(Places::Providers)) {
+            return Err(Usage("a devnet with providers goes with --network providers".into()).into());
+        }
         let strangers = attackers.iter().copied().filter(|name| devnet.node(name).is_err());
         let names: Vec<String> =
             names(devnet).into_iter().chain(strangers.clone().map(String::from)).collect();
