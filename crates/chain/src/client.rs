@@ -112,7 +112,7 @@ impl Client {
             .enumerate()
             .map(|(id, (method, params))| Request { jsonrpc: "2.0", id, method, params })
             .collect();
-        let body = self.exchange(&requests).await?;
+        let body = self.timed_exchange(calls.first().map_or("", |call| call.0), &requests).await?;
         let mut answers: Vec<Answer> = serde_json::from_slice(&body)
             .map_err(|error| parse::<()>(&body).err().unwrap_or(Error::malformed(error)))?;
         answers.sort_by_key(|answer| answer.id);
@@ -124,7 +124,13 @@ impl Client {
 
     /// Returns the body of the answer, for [`parse`].
     pub(crate) async fn post(&self, method: &str, params: &Value) -> Result<Vec<u8>, Error> {
-        self.exchange(&Request { jsonrpc: "2.0", id: 0, method, params }).await
+        self.timed_exchange(method, &Request { jsonrpc: "2.0", id: 0, method, params }).await
+    }
+
+    async fn timed_exchange(&self, method: &str, request: &impl Serialize) -> Result<Vec<u8>, Error> {
+        let (began, outcome) = (tokio::time::Instant::now(), self.exchange(request).await);
+        metrics::histogram!("bitcoin_call_seconds", "method" => method.to_owned()).record(began.elapsed());
+        outcome
     }
 
     async fn exchange(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {

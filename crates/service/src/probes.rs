@@ -1,4 +1,4 @@
-//! `/metrics`, `/healthz` and `/readyz`.
+//! `/metrics`, `/stamps`, `/healthz` and `/readyz`.
 //!
 //! Code anywhere in the process records through the `metrics` macros. For `promtool check metrics` to pass,
 //! describe each metric after [`Probes::install`], end a counter's name in `_total`, and use base units
@@ -16,7 +16,7 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use metrics_process::Collector;
 use tokio::{net::TcpListener, sync::watch};
 
-use crate::http;
+use crate::{http, stages};
 
 const SECONDS_BUCKETS: &[f64] =
     &[0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0, 120.0];
@@ -30,6 +30,7 @@ static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
         .and_then(PrometheusBuilder::install_recorder)
         .expect("nothing else installs a metrics recorder");
     Collector::default().describe();
+    stages::install();
     metrics::describe_gauge!(CPU_TIME, "CPU time so far, with the fractions that the usual counter drops.");
     metrics::describe_gauge!(PEAK_MEMORY, "The most memory that has been resident at once.");
     metrics::describe_counter!(
@@ -92,7 +93,7 @@ impl Probes {
         self.ready.load(Ordering::Relaxed)
     }
 
-    /// The three routes, to be merged into a node's own.
+    /// The routes, to be merged into a node's own.
     pub fn router<S: Clone + Send + Sync + 'static>(&self) -> Router<S> {
         self.router_with(String::new)
     }
@@ -119,11 +120,12 @@ impl Probes {
         };
         Router::new()
             .route("/metrics", get(metrics))
+            .route("/stamps", get(stages::serve))
             .route("/healthz", get(|| async { "ok\n" }))
             .route("/readyz", get(readiness))
     }
 
-    /// Serves the three routes alone, for ever.
+    /// Serves those routes alone, for ever.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
         http::serve(listener, self.router(), http::Limits::METRICS).await
     }
@@ -147,5 +149,15 @@ mod tests {
         probes.set_ready(true);
         assert_eq!(get("readyz").await.status(), 200);
         assert!(get("metrics").await.text().await.unwrap().contains("# HELP process_resident_memory_bytes"));
+
+        stages::stamp(stages::Point::Delivered, 7, 3);
+        stages::stamp(stages::Point::Applied, 7, 3);
+        let applying = r#"process_stage_seconds_bucket{stage="applying",le="+Inf"} 1"#;
+        assert!(get("metrics").await.text().await.unwrap().contains(applying));
+        let page: stages::Page = get("stamps?from=1").await.json().await.unwrap();
+        let stamps = Vec::from_iter(page.stamps.iter().map(|it| (it.point, it.subject, it.detail)));
+        assert_eq!((page.first, page.made, stamps), (1, 2, vec![(stages::Point::Applied, 7, 3)]));
+        assert_eq!(page.machine.is_some_and(|it| it.idle_ms > 0), cfg!(target_os = "linux"));
+        assert_eq!(get("stamps?from=-1").await.status(), 400);
     }
 }

@@ -91,6 +91,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
         )?,
         endpoints: config.endpoints.clone(),
         health,
+        stamps: Default::default(),
         workers: Workers::start(&inputs)?,
         key_file: Arc::new(KeyReader::new(key_file, passphrase).into()),
         origin: Instant::now(),

@@ -1,0 +1,62 @@
+//! What the system counts of this process and its machine.
+
+use serde::{Deserialize, Serialize};
+
+/// Totals since some start, so only the difference of two readings means anything.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Machine {
+    /// This process's time on a processor.
+    pub process_us: u64,
+    /// The time that its living threads have waited for one.
+    pub queued_us: u64,
+    /// How many processors the machine has. The next four are sums over them.
+    pub processors: u64,
+    /// Running anything.
+    pub busy_ms: u64,
+    /// With nothing to run, while a disk was at work.
+    pub disk_wait_ms: u64,
+    /// With nothing to run otherwise.
+    pub idle_ms: u64,
+    /// Taken by the host of a virtual machine.
+    pub stolen_ms: u64,
+    /// The time at work of its busiest disk.
+    pub disk_ms: u64,
+    /// By its busiest interface.
+    pub sent_bytes: u64,
+    /// By the same.
+    pub received_bytes: u64,
+}
+
+impl Machine {
+    /// A reading, if the system gives one.
+    #[cfg(target_os = "linux")]
+    pub fn now() -> Option<Self> {
+        use procfs::{CurrentSI, KernelStats, process::Process};
+
+        let kernel = KernelStats::current().ok()?;
+        let (all, threads) = (&kernel.total, Process::myself().and_then(|it| it.tasks()).ok()?);
+        let interfaces = procfs::net::dev_status().unwrap_or_default().into_values();
+        let traffic = interfaces.map(|it| (it.sent_bytes, it.recv_bytes));
+        let (sent_bytes, received_bytes) = traffic.max_by_key(|(sent, got)| sent + got).unwrap_or_default();
+        let disks = procfs::diskstats().unwrap_or_default();
+        let interrupts_ms = all.irq_ms().unwrap_or(0) + all.softirq_ms().unwrap_or(0);
+        Some(Self {
+            process_us: cpu_time::ProcessTime::now().as_duration().as_micros() as u64,
+            queued_us: threads.flatten().flat_map(|it| it.schedstat()).map(|it| it.run_delay / 1_000).sum(),
+            processors: kernel.cpu_time.len() as u64,
+            busy_ms: all.user_ms() + all.nice_ms() + all.system_ms() + interrupts_ms,
+            disk_wait_ms: all.iowait_ms().unwrap_or(0),
+            idle_ms: all.idle_ms(),
+            stolen_ms: all.steal_ms().unwrap_or(0),
+            disk_ms: disks.iter().map(|it| it.time_in_progress).max().unwrap_or(0),
+            sent_bytes,
+            received_bytes,
+        })
+    }
+
+    /// Only Linux gives a reading.
+    #[cfg(not(target_os = "linux"))]
+    pub fn now() -> Option<Self> {
+        None
+    }
+}
