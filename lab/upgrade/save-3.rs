@@ -1,5 +1,5 @@
 //! A test for the source in rules-3.tar.xz. It saves federations in many states, just as they vote to upgrade.
-//! `lab/upgrade/save` runs it, and `crates/federation/tests/federation/conversion.rs` takes each of them over.
+//! `lab/upgrade/save` runs it, and `save-4.rs` takes each of them on to the next upgrade.
 
 use bitcoin::{
     Amount, TxOut,

@@ -5,14 +5,14 @@
 //! of the volume's last block. So no block is ever applied under the wrong rules.
 //! A build whose behaviour has changed under the same number is caught by [`crate::attestation`].
 
-pub(crate) mod version_3;
+pub(crate) mod version_4;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The rules of this build. Raise it with any change to what a block does, or to how the state is encoded.
 /// CONTRIBUTING.md says how to record the log that pins it.
-pub const RULES: Rules = Rules(4);
+pub const RULES: Rules = Rules(5);
 
 /// A version of the rules.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

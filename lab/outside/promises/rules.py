@@ -8,7 +8,7 @@ from itertools import groupby
 from bitcoin import tagged
 
 CLAUSES = {
-    "version": "the genesis file, every `status` and every report name version 4 of the rules",
+    "version": "the genesis file, every `status` and every report name version 5 of the rules",
     "based": "the basis of a report names this log's block at its position",
     "attested": "a report attests the fingerprint that the decisions and our own books give for its position",
 }
@@ -17,7 +17,7 @@ CLAUSES = {
 def check(facts):
     statuses = [row["body"] for row in facts.reads("/v1/status")]
     for said in [facts.genesis, *statuses, *map(vars, facts.entries["report"])]:
-        yield "version", said["rules"] == 4, said
+        yield "version", said["rules"] == 5, said
     positions, chain = zip(*fingerprints(facts))
     for report in facts.entries["report"]:
         yield "based", report.basis == facts.log[report.attests].hash[:16], report.position

@@ -1,9 +1,9 @@
 //! States that the last release has really written are taken over whole, and go on. `lab/upgrade/save` has made them.
-//! Those named `from-2-…` were written under rules 2, and have had one block under rules 3.
+//! Those named `from-N-…` were written under rules N, and have had one vote under each later release.
 
 use bitcoin::{Amount, Network, consensus};
 use federation::{
-    Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, Statement,
+    AddressNumber, Epoch, Event, FeeRate, Genesis, Height, Key, RULES, State, Statement,
     accounts::Accounts,
     deposits::HoldReason,
     governance::{Action, Motion},
@@ -22,7 +22,7 @@ type Ledger = (Vec<Vec<u8>>, Vec<(Vec<u8>, FeeRate, Option<Epoch>)>, FeeRate);
 type Saved = (String, Vec<u8>, Vec<u8>, Vec<Vec<u8>>, [u64; 3], Vec<Vec<u8>>, Ledger);
 
 fn load(name: &str) -> (State, Saved) {
-    let bytes = std::fs::read(format!("{}/tests/version-3/{name}.bin", env!("CARGO_MANIFEST_DIR")));
+    let bytes = std::fs::read(format!("{}/tests/version-4/{name}.bin", env!("CARGO_MANIFEST_DIR")));
     let saved: Saved = postcard::from_bytes(&bytes.unwrap()).unwrap();
     let genesis = Genesis::parse(&saved.0).unwrap();
     let accounts = Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &saved.1[..]).unwrap();
@@ -73,12 +73,14 @@ fn payouts_children_and_sweeps_that_were_in_flight_settle() {
     for name in ["flat-fees", "oversized", "with-a-child", "in-mid-sweep"] {
         println!("{name}");
         let world = take_over(&format!("from-2-{name}"));
-        // The one block under rules 3 may have planned more.
-        let old = || world.state.vault().flights().filter(|it| it.planned.planned_at < world.state.uptime());
+        // The blocks under later rules may have planned more.
+        let upgraded = world.state.volumes().find(|volume| volume.rules.0 > 2).unwrap().opened;
+        let is_old = |at| world.state.uptime().since(at) >= world.state.now().since(upgraded);
+        let old = || world.state.vault().flights().filter(|it| is_old(it.planned.planned_at));
         assert!(old().count() > 0 && old().all(|flight| flight.planned.hook().is_none()));
         hand_over(world);
     }
-    for name in ["in-mid-sweep", "in-parts"] {
+    for name in ["in-mid-sweep", "in-parts", "from-3-in-mid-sweep", "from-3-in-parts"] {
         println!("{name}");
         let world = take_over(name);
         assert!(world.state.vault().flights().count() > 1);
@@ -88,7 +90,7 @@ fn payouts_children_and_sweeps_that_were_in_flight_settle() {
 
 #[test]
 fn a_pause_lasts() {
-    for mut world in ["paused", "from-2-paused"].map(take_over) {
+    for mut world in ["paused", "from-3-paused", "from-2-paused"].map(take_over) {
         assert!(matches!(world.withdraw(50_000), Event::Deferred { .. }));
         world.vote_to_pause(0..2, false);
         hand_over(world);
@@ -97,7 +99,7 @@ fn a_pause_lasts() {
 
 #[test]
 fn a_halt_can_still_be_ended() {
-    for mut world in ["halted", "from-2-halted"].map(take_over) {
+    for mut world in ["halted", "from-3-halted", "from-2-halted"].map(take_over) {
         let is_on_chain = |height: &u64| {
             world.state.settled_hash(Height(*height)) == Some(world.chain[*height as usize - 1].block_hash())
         };
@@ -114,7 +116,7 @@ fn a_halt_can_still_be_ended() {
 fn a_ceremony_that_the_same_vote_has_started_ends() {
     let mut rotating = take_over("rotating");
     rotating.finish_ceremony();
-    for world in [rotating, take_over("from-2-rotating")] {
+    for world in [rotating, take_over("from-3-rotating"), take_over("from-2-rotating")] {
         assert_eq!(world.state.active().unwrap().epoch, Epoch(1));
         hand_over(world);
     }
@@ -139,7 +141,7 @@ fn a_block_that_was_only_agreed_is_read_by_the_new_rule_for_memos() {
 /// The members' last reports still vote for the old reading, and one new report has them counted again.
 #[test]
 fn a_batch_that_has_settled_stays_credited_and_one_that_was_only_agreed_is_held() {
-    let mut world = take_over("only-agreed");
+    let mut world = take_over("from-3-only-agreed");
     let credits = |world: &World| [ALICE, BOB].map(|account| world.balance(account));
     let (before, settled) = (credits(&world), world.state.settled_height());
     world.step();
@@ -153,7 +155,33 @@ fn a_batch_that_has_settled_stays_credited_and_one_that_was_only_agreed_is_held(
     hand_over(world);
 }
 
-/// Rules 3 may have called its motion void, and the custodians may then have carried another in its place.
+#[test]
+fn a_block_that_was_only_agreed_settles() {
+    let mut world = take_over("only-agreed");
+    world.advance(1);
+    assert!(world.balance(BOB) > 0 && world.balance(ALICE) == world.balance(BOB));
+    hand_over(world);
+}
+
+#[test]
+fn a_fresh_opening_claims_only_what_was_mined_after_it() {
+    let mut world = take_over("openings");
+    world.settle();
+    let balance = |number| world.balance(world.state.owner_of(AddressNumber(number)).unwrap());
+    assert!(balance(1) == 0 && balance(2) > 400_000 && world.state.held_deposits().count() == 1);
+}
+
+#[test]
+fn held_deposits_whose_moves_were_in_flight_are_released() {
+    let mut world = take_over("held");
+    world.advance(40);
+    let held: Vec<_> = world.state.held_deposits().map(|held| (held.deposit.outpoint, ALICE)).collect();
+    assert_eq!(held.len(), 45);
+    world.vote(Action::Release(held));
+    assert_eq!(world.state.held_deposits().count(), 0);
+    hand_over(world);
+}
+
 #[test]
 fn no_approval_outlives_the_upgrade_whether_or_not_it_was_handed_in() {
     let mut world = take_over("open-motion");
@@ -175,23 +203,25 @@ fn no_approval_outlives_the_upgrade_whether_or_not_it_was_handed_in() {
 
 #[test]
 fn a_key_that_awaited_its_bequest_is_inherited_and_its_late_deposit_released() {
-    let mut world = take_over("bequeathing");
-    world.bequeath();
-    world.operators_leave = true;
-    world.advance(30);
-    let late = world.state.held_deposits().next().unwrap().deposit.outpoint;
-    world.vote(Action::Release([(late, ALICE)].into()));
-    assert!(world.balance(ALICE) > 600_000 && world.state.recount());
+    for mut world in ["bequeathing", "from-3-bequeathing"].map(take_over) {
+        world.bequeath();
+        world.operators_leave = true;
+        world.advance(30);
+        let late = world.state.held_deposits().next().unwrap().deposit.outpoint;
+        world.vote(Action::Release([(late, ALICE)].into()));
+        assert!(world.balance(ALICE) > 600_000 && world.state.recount());
+    }
 }
 
 #[test]
 fn pages_of_addresses_keep_their_owners() {
-    let mut world = take_over("addresses");
-    assert!(world.state.pages().count() > 0);
-    let before = world.balance(world.account());
-    world.settle();
-    assert!(world.balance(world.account()) > before + 400_000);
-    hand_over(world);
+    for mut world in ["addresses", "from-3-addresses"].map(take_over) {
+        assert!(world.state.pages().count() > 0);
+        let before = world.balance(world.account());
+        world.settle();
+        assert!(world.balance(world.account()) > before + 400_000);
+        hand_over(world);
+    }
 }
 
 #[test]

@@ -84,7 +84,9 @@ impl Founders {
         for role in ["signer", "bulletin"] {
             self.operators[DAVE].hot.kill(role).await;
         }
-        let (mut positions, promise) = (Vec::new(), if rules == RULES { "--not-restored" } else { "" });
+        // From rules 4 on, a stop asks about restored folders, and the replicas wait for those who are missing.
+        let is_careful = rules.0 >= 4;
+        let (mut positions, promise) = (Vec::new(), if is_careful { "--not-restored" } else { "" });
         for index in [ALICE, BOB, CAROL] {
             let Operator { hot, name, .. } = &self.operators[index];
             let stop = hot.json(&format!("cut stop --yes {promise} --out {name}.stop")).await;
@@ -104,7 +106,7 @@ impl Founders {
             self.operators[index].hot.step("cut-install").await;
         }
         self.operators[ALICE].hot.start("gateway");
-        for operator in self.operators[..DAVE].iter().filter(|_| rules == RULES) {
+        for operator in self.operators[..DAVE].iter().filter(|_| is_careful) {
             // One that has heard two signers before those took the cut needs no waiver.
             let waits_or_votes = async || {
                 let log = fs::read_to_string(operator.hot.file("bulletin.log")).unwrap();

@@ -136,13 +136,14 @@ async fn gather_a_past(
     (requests, held)
 }
 
-/// Pays two accounts at once, in a form that these rules credit and the next ones hold.
+/// Pays two accounts at once, in a form that these rules credit and the next ones hold. From rules 4 on, that is one.
 async fn credit_a_batch(founders: &Founders, payer: &Payer, rules: Rules) {
     let balance = async || payer.get(&format!("accounts/{BEN}")).await["balance"].take();
     let before = balance().await;
     let outputs = match rules {
         Rules(2) => [None, None, Some(BEN), Some(ANN)],
-        _ => [None, Some(BEN), None, Some(ANN)],
+        Rules(3) => [None, Some(BEN), None, Some(ANN)],
+        _ => [None, Some(BEN), None, Some(BEN)],
     };
     pay(founders, payer, &outputs).await;
     eventually("the credit of a batch", async || (balance().await != before).then_some(())).await;
