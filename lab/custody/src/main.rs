@@ -28,6 +28,9 @@ enum Command {
     /// Carry the links of `chaos`, which starts this.
     #[command(hide = true)]
     Relay,
+    /// Be the bots of `bench handover --storm`, which starts this.
+    #[command(hide = true)]
+    Bots,
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -41,6 +44,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Ledger(args) => node::run(args, stand_in::run),
         Command::Chaos(args) => chaos::run(args),
         Command::Relay => chaos::relay(),
+        Command::Bots => harness::load::storm::bots(),
         Command::Bench(command) => bench::run(command),
     }
 }

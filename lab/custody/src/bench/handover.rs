@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use clap::builder::ArgPredicate;
 use harness::{
     Devnet, Options, Role,
-    bench::handover::{Plan, Report, replicas_traffic},
+    bench::handover::{Plan, Report, Strike, replicas_traffic},
     history::{ENDLESS, Wait},
     network::{Network, Places, Shape},
 };
@@ -142,8 +142,13 @@ fn print(report: &Report, json: bool) -> Result<()> {
         println!("{:<32}{}", format!("{name}.received_bytes"), traffic.received_bytes);
         println!("{:<32}{}", format!("{name}.sent_bytes"), traffic.sent_bytes);
     }
+    for Strike { fault, hits } in &report.strikes {
+        println!("{:<32}{}", format!("strikes.{fault:?}"), hits.values().sum::<u64>());
+    }
     let (surge, slowest) = (serde_json::to_value(&report.surge)?, serde_json::to_value(&report.slowest)?);
-    for (part, figures) in [("surge", surge), ("slowest", slowest)] {
+    for (part, figures) in
+        [("surge", surge), ("storm", serde_json::to_value(&report.storm)?), ("slowest", slowest)]
+    {
         for (name, value) in figures.as_object().into_iter().flatten() {
             println!("{:<32}{}", format!("{part}.{name}"), in_words(&value.to_string()));
         }

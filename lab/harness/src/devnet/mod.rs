@@ -57,7 +57,7 @@ const KEEP: &str = "CUSTODY_KEEP_DEVNET";
 
 /// A handle on a devnet's folder. Nodes outlive it, unless the devnet is a temporary one.
 pub struct Devnet {
-    binary: PathBuf,
+    pub(crate) binary: PathBuf,
     dir: PathBuf,
     manifest: Manifest,
     federation: Federation,

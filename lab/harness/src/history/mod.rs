@@ -13,6 +13,7 @@ use federation::{
     Amount, Body, Entry, Event, Genesis, Height, Key, PlanNumber, Position, Request, Sequence, Statement,
     Uptime, accounts::Accounts,
 };
+use serde::{Deserialize, Serialize};
 
 pub use self::{
     addresses::key_at,
@@ -80,7 +81,7 @@ pub struct LogBlock {
 }
 
 /// One request, with all that came back.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {
     /// What was asked.
     pub request: Request,
@@ -95,7 +96,7 @@ pub struct Exchange {
 }
 
 /// What came of sending a request once.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
     /// 200.
     Accepted(Sequence),

@@ -151,7 +151,7 @@ impl Record {
     }
 }
 
-fn describe(answer: &Result<Accepted, Error>) -> Answer {
+pub(super) fn describe(answer: &Result<Accepted, Error>) -> Answer {
     let error = match answer {
         Ok(accepted) => return Answer::Accepted(accepted.sequence),
         Err(error) => error,

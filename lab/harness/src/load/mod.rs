@@ -3,6 +3,7 @@
 pub(crate) mod client;
 mod insistent;
 mod schedule;
+pub mod storm;
 
 use std::{
     sync::mpsc::{self, RecvTimeoutError},
@@ -26,6 +27,7 @@ pub struct Load {
 enum Change {
     Rate(f64),
     Burst(u32),
+    Crowd(u32),
     Run(u8),
     Stop,
 }
@@ -56,6 +58,11 @@ impl Load {
     /// Adds this many withdrawals, spread evenly over the coming second.
     pub fn burst(&self, count: u32) {
         let _run_dry = self.changes.send((service::now_us(), Change::Burst(count)));
+    }
+
+    /// Adds this many withdrawals a second, evenly and from many accounts, until it is called with 0.
+    pub fn set_crowd(&self, rate: u32) {
+        let _run_dry = self.changes.send((service::now_us(), Change::Crowd(rate)));
     }
 
     /// Adds withdrawals of this share of all balances, spread evenly over the coming minute.
@@ -93,6 +100,7 @@ fn keep_to(
                 Ok((at_us, change)) if at_us > time_us => break coming = Some((at_us, change)),
                 Ok((_, Change::Rate(rate))) => schedule.set_rate(rate),
                 Ok((_, Change::Burst(count))) => schedule.add_burst(time_us, count),
+                Ok((_, Change::Crowd(rate))) => schedule.set_crowd(time_us, rate),
                 Ok((_, Change::Run(percent))) => schedule.add_run(time_us, percent),
                 Ok((_, Change::Stop)) | Err(RecvTimeoutError::Disconnected) => return,
                 Err(RecvTimeoutError::Timeout) => break,

@@ -92,6 +92,14 @@ pub fn quoted(request: Request, state: &State) -> Request {
 }
 
 impl Pen {
+    pub(super) fn new(federation: Digest, network: Network, secret: Secret) -> Self {
+        Self { federation, network, secret: Arc::new(secret) }
+    }
+
+    pub(super) fn account(&self) -> Key {
+        self.secret.public().into()
+    }
+
     /// The request as the API takes it.
     pub fn sign(&self, request: &Request) -> SignedRequest {
         let to: &dyn Recipient = match request.payee() {
@@ -132,6 +140,21 @@ pub struct Schedule {
     next_deposit: f64,
     /// The times of withdrawals on top of the profile's, and the amounts of those that belong to a run.
     extra_us: BinaryHeap<Reverse<(u64, Option<Amount>)>>,
+    crowd: Option<Crowd>,
+}
+
+/// An even stream of withdrawals on top of the profile's, each from any depositor.
+#[derive(Clone, Copy)]
+struct Crowd {
+    from_us: u64,
+    rate: u64,
+    sent: u64,
+}
+
+impl Crowd {
+    fn next_us(&self) -> u64 {
+        self.from_us + self.sent * 1_000_000 / self.rate
+    }
 }
 
 impl Schedule {
@@ -152,6 +175,7 @@ impl Schedule {
             next_withdrawal: 0.0,
             next_deposit: 1.0 / profile.deposit_rate,
             extra_us: BinaryHeap::new(),
+            crowd: None,
             profile,
             rng,
         }
@@ -166,6 +190,11 @@ impl Schedule {
     pub fn add_burst(&mut self, from_us: u64, count: u32) {
         let count = u64::from(count);
         self.extra_us.extend((0..count).map(|index| Reverse((from_us + index * 1_000_000 / count, None))));
+    }
+
+    /// Adds this many withdrawals a second from `from_us` on, evenly and from all accounts alike. 0 ends that.
+    pub fn set_crowd(&mut self, from_us: u64, rate: u32) {
+        self.crowd = (rate > 0).then_some(Crowd { from_us, rate: rate.into(), sent: 0 });
     }
 
     /// Has the busy accounts, which hold half of all balances, ask for this share of them in the minute from `from_us` on.
@@ -204,8 +233,8 @@ impl Schedule {
         Amount::from_sat((median_sats * factor) as u64)
     }
 
-    fn depositor(&mut self) -> u64 {
-        let among = if self.rng.gen_bool(BUSY_SHARE) { BUSY_ACCOUNTS } else { u64::MAX };
+    fn depositor(&mut self, busy_share: f64) -> u64 {
+        let among = if self.rng.gen_bool(busy_share) { BUSY_ACCOUNTS } else { u64::MAX };
         self.rng.gen_range(0..among.min(self.depositors.count))
     }
 
@@ -220,9 +249,9 @@ impl Schedule {
         }
     }
 
-    fn withdrawal(&mut self, time_us: u64, of_run: Option<Amount>) -> Option<Order> {
+    fn withdrawal(&mut self, time_us: u64, of_run: Option<Amount>, busy_share: f64) -> Option<Order> {
         let (secret, amount) = (0..1_000).find_map(|_| {
-            let (index, wanted) = (self.depositor(), self.amount(50_000.0));
+            let (index, wanted) = (self.depositor(busy_share), self.amount(50_000.0));
             let (secret, spent) = (self.depositors.secret(index), self.spent.entry(index).or_default());
             let left = self.state.available(&secret.public().into()).checked_sub(*spent + self.fee)?;
             let amount = Some(of_run.unwrap_or(wanted.min(left / 4)).max(MIN_AMOUNT))
@@ -232,14 +261,17 @@ impl Schedule {
         })?;
         let (id, script) = (RequestId::new(Timestamp(time_us / 1_000), self.rng.r#gen()), self.script());
         let request = Request { account: secret.public().into(), id, amount, max_fee: None, script };
-        let pen = Pen { federation: self.federation, network: self.network, secret: Arc::new(secret) };
+        let pen = Pen::new(self.federation, self.network, secret);
         Some(Order::Withdraw { request, pen, repeat: self.rng.gen_ratio(1, 100) })
     }
 
     /// One depositor in ten is new.
     fn deposit(&mut self) -> Order {
-        let index =
-            if self.rng.gen_ratio(1, 10) { self.rng.gen_range(1 << 40..1 << 41) } else { self.depositor() };
+        let index = if self.rng.gen_ratio(1, 10) {
+            self.rng.gen_range(1 << 40..1 << 41)
+        } else {
+            self.depositor(BUSY_SHARE)
+        };
         let amount = self.amount(1_000_000.0) + self.min_deposit.max(MIN_AMOUNT);
         Order::Deposit { account: self.depositors.account(index), amount, stale: self.rng.gen_ratio(1, 3) }
     }
@@ -250,15 +282,21 @@ impl Iterator for Schedule {
 
     fn next(&mut self) -> Option<Self::Item> {
         let time_us = self.start_us + (self.next_deposit.min(self.next_withdrawal) * 1e6) as u64;
+        let other_us = self.extra_us.peek().map_or(time_us, |extra| time_us.min(extra.0.0));
+        if let Some(crowd) = self.crowd.as_mut().filter(|crowd| crowd.next_us() < other_us) {
+            let crowd_us = crowd.next_us();
+            crowd.sent += 1;
+            return Some((crowd_us, self.withdrawal(crowd_us, None, 0.0)?));
+        }
         if let Some(&Reverse((extra_us, of_run))) = self.extra_us.peek().filter(|extra| extra.0.0 < time_us) {
             self.extra_us.pop();
-            return Some((extra_us, self.withdrawal(extra_us, of_run)?));
+            return Some((extra_us, self.withdrawal(extra_us, of_run, BUSY_SHARE)?));
         }
         if self.next_deposit < self.next_withdrawal {
             self.next_deposit += self.rng.sample::<f64, _>(Exp1) / self.profile.deposit_rate;
             return Some((time_us, self.deposit()));
         }
         self.advance_withdrawals();
-        Some((time_us, self.withdrawal(time_us, None)?))
+        Some((time_us, self.withdrawal(time_us, None, BUSY_SHARE)?))
     }
 }

@@ -34,6 +34,13 @@ pub struct Traffic {
     pub sent_bytes: u64,
 }
 
+/// How many pieces of a node's traffic a cut has held, or a lag has delayed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hindered {
+    pub(crate) received: u64,
+    pub(crate) sent: u64,
+}
+
 /// One direction of a link.
 #[repr(C)]
 struct Queue {
@@ -41,6 +48,7 @@ struct Queue {
     mbit_per_s: AtomicU64,
     empty_at_ns: AtomicU64,
     bytes: AtomicU64,
+    hindered: AtomicU64,
 }
 
 impl Queue {
@@ -81,6 +89,19 @@ impl Link {
             received_bytes: self.incoming.bytes.load(Relaxed),
             sent_bytes: self.outgoing.bytes.load(Relaxed),
         }
+    }
+
+    pub(super) fn hindered(&self) -> Hindered {
+        Hindered {
+            received: self.incoming.hindered.load(Relaxed),
+            sent: self.outgoing.hindered.load(Relaxed),
+        }
+    }
+
+    /// Counts a piece for `to` that a fault has met.
+    pub(super) fn hinder(&self, to: &Self) {
+        self.outgoing.hindered.fetch_add(1, Relaxed);
+        to.incoming.hindered.fetch_add(1, Relaxed);
     }
 
     /// The most that one connection may send to `to` in its next piece, if either link has a cap.

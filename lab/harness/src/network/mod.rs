@@ -140,6 +140,11 @@ impl Network {
         self.links.of(name).traffic()
     }
 
+    /// How often faults have met what a node received and sent.
+    pub(crate) fn hindered(&self, name: &str) -> links::Hindered {
+        self.links.of(name).hindered()
+    }
+
     /// Nothing passes between these nodes and the others, in either direction.
     pub(crate) fn partition(
         &self,

@@ -50,6 +50,8 @@ pub(crate) enum Effect {
     Unreachable,
     /// They arrive up to this much later.
     Delay(Duration),
+    /// They arrive exactly this much later, and as many pass as before.
+    Lag(Duration),
     /// With this probability they are lost, and their connection with them.
     Lose(f64),
     /// Half of the new connections go to this address instead.
@@ -218,7 +220,7 @@ impl Relay {
                 }
                 readable = readable, if !has_ended && bytes_on_way < WINDOW_BYTES => {
                     readable?;
-                    self.suffer(from, to).await?;
+                    let lag = self.suffer(from, to).await?;
                     let now_ns = service::now_us() * 1_000;
                     let most = sender.piece_bytes(receiver, now_ns).unwrap_or(usize::MAX).min(MAX_PIECE_BYTES);
                     // Thousands of links are idle, so none keeps a buffer.
@@ -227,16 +229,19 @@ impl Relay {
                     piece.shrink_to_fit();
                     let through = Instant::now() + sender.send(receiver, piece.len(), now_ns);
                     (bytes_on_way, next_read) = (bytes_on_way + piece.len(), through - READ_AHEAD);
-                    on_way.push_back((through + self.route.delay - TIMER_LATENESS, piece));
+                    on_way.push_back((through + self.route.delay + lag - TIMER_LATENESS, piece));
                 }
             }
         }
     }
 
-    /// Returns when the bytes that are waiting may pass, and fails if they are lost.
-    async fn suffer(&self, from: &str, to: &str) -> io::Result<()> {
-        let mut is_lost = false;
+    /// Returns when the bytes that are waiting may pass, with their lag, and fails if they are lost.
+    async fn suffer(&self, from: &str, to: &str) -> io::Result<Duration> {
+        let (mut is_lost, mut lag) = (false, Duration::ZERO);
         for effect in self.effects(from, to) {
+            if matches!(effect, Effect::Cut { .. } | Effect::Lag(_)) {
+                self.links.of(from).hinder(self.links.of(to));
+            }
             match effect {
                 Effect::Cut { breaks } => {
                     let mut changes = self.rules.subscribe();
@@ -246,11 +251,12 @@ impl Relay {
                     is_lost |= breaks;
                 }
                 Effect::Delay(delay) => sleep(delay).await,
+                Effect::Lag(more) => lag += more,
                 Effect::Lose(probability) => is_lost |= rand::random::<f64>() < probability,
                 Effect::Unreachable | Effect::Divert(_) => {}
             }
         }
-        if is_lost { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(()) }
+        if is_lost { Err(io::ErrorKind::ConnectionReset.into()) } else { Ok(lag) }
     }
 
     fn effects(&self, from: &str, to: &str) -> Vec<Effect> {
@@ -258,6 +264,8 @@ impl Relay {
         rules
             .iter()
             .filter(|(_, rule)| rule.from.contains(from) && rule.to.contains(to))
+            // What a replica sends to itself does not leave its machine.
+            .filter(|(_, rule)| from != to || !matches!(rule.effect, Effect::Lag(_)))
             .map(|(_, rule)| rule.effect)
             .collect()
     }
@@ -335,6 +343,27 @@ mod tests {
         relays.impose(2, Rule::new(&["b".into()], &["a".into()], Effect::Lose(1.0)));
         b.write_u8(3).await.unwrap();
         assert!(a.read_u8().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_lag_holds_back_every_byte_of_one_direction_and_is_counted() {
+        let (relays, mut a, mut b) = connect(Duration::ZERO, None).await;
+        relays.impose(1, Rule::new(&["a".into()], &["b".into()], Effect::Lag(Duration::from_millis(100))));
+        let mut sent_at = Vec::new();
+        for byte in 0..3 {
+            sent_at.push(Instant::now());
+            a.write_u8(byte).await.unwrap();
+            sleep(Duration::from_millis(30)).await;
+        }
+        for (byte, sent_at) in (0..).zip(sent_at) {
+            assert_eq!(b.read_u8().await.unwrap(), byte);
+            assert!(sent_at.elapsed() > Duration::from_millis(99));
+        }
+        b.write_u8(9).await.unwrap();
+        assert_eq!(a.read_u8().await.unwrap(), 9);
+        let [of_a, of_b] = ["a", "b"].map(|name| relays.links.of(name).hindered());
+        assert!(of_a.sent > 0 && of_b.received == of_a.sent, "{of_a:?} {of_b:?}");
+        assert_eq!((of_a.received, of_b.sent), (0, 0));
     }
 
     #[tokio::test]

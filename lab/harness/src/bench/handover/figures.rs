@@ -7,10 +7,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use bitcoin::OutPoint;
+use client::api::RequestKind;
 use federation::{Epoch, Event, Planned, Purpose};
 use serde::Serialize;
 
-use super::{reads::Read, usage::Used};
+use super::{flow, reads::Read, usage::Used};
 use crate::{
     History,
     bench::{handover_overhead_vbytes, percentile},
@@ -38,9 +39,12 @@ pub struct Figures {
     pub read_p50_ms: f64,
     pub read_p99_ms: f64,
     pub mined_p99_blocks: f64,
+    pub paid_per_s: f64,
+    pub acceptance_gap_max_ms: f64,
     pub overhead_vbytes_per_withdrawal: f64,
     pub keygen_s: f64,
     pub sweep_s: f64,
+    pub sweep_limit_s: f64,
     pub handover_s: f64,
     pub coins_swept: u64,
     pub handover_overhead_vbytes: u64,
@@ -59,7 +63,11 @@ pub struct Figures {
 impl Figures {
     pub(super) fn worse(self, other: Self) -> Self {
         macro_rules! largest {
-            ($($field:ident),*) => { Self { $($field: self.$field.max(other.$field),)* started_s: self.started_s } };
+            ($($field:ident),*) => { Self {
+                $($field: self.$field.max(other.$field),)*
+                paid_per_s: self.paid_per_s.min(other.paid_per_s),
+                started_s: self.started_s,
+            } };
         }
         largest!(
             wait_p50_ms,
@@ -71,9 +79,11 @@ impl Figures {
             read_p50_ms,
             read_p99_ms,
             mined_p99_blocks,
+            acceptance_gap_max_ms,
             overhead_vbytes_per_withdrawal,
             keygen_s,
             sweep_s,
+            sweep_limit_s,
             handover_s,
             coins_swept,
             handover_overhead_vbytes,
@@ -148,6 +158,8 @@ impl<'a> Run<'a> {
             read_p50_ms: percentile(read_ms(), 50),
             read_p99_ms: percentile(read_ms(), 99),
             mined_p99_blocks: percentile(waits.iter().map(|wait| wait.mined_blocks), 99),
+            paid_per_s: self.paid_per_s(&times),
+            acceptance_gap_max_ms: self.acceptance_gap_us(&times) as f64 / 1e3,
             overhead_vbytes_per_withdrawal: self.overhead(&times),
             signer_cpu_s: rounded(used.cpu_s),
             peak_signer_rss_mib: rounded(used.peak_rss_bytes / f64::from(1 << 20)),
@@ -167,11 +179,13 @@ impl<'a> Run<'a> {
             .filter(|(_, it)| it.destination.0 <= span.old.0 + 1)
             .filter_map(|(_, it)| Some((handover_overhead_vbytes(it)?, it.cost().to_sat())))
             .collect();
+        let sweep_s = self.sweep_s(span);
         Figures {
             handover_overhead_vbytes: costs.iter().map(|(vbytes, _)| vbytes).sum(),
             handover_fees: costs.iter().map(|(_, fee)| fee).sum(),
             keygen_s: seconds(span.approved_us, span.activated_us),
-            sweep_s: self.sweep_s(span),
+            sweep_s,
+            sweep_limit_s: self.sweep_limit_s(span, sweep_s),
             handover_s: seconds(span.approved_us, span.retired_us),
             coins_swept: sweeps.map(|(_, sweep)| sweep.inputs.len() as u64).sum(),
             ..figures
@@ -183,6 +197,55 @@ impl<'a> Run<'a> {
             Event::Planned { transaction } => Some((block.time_us, &**transaction)),
             _ => None,
         })
+    }
+
+    /// A withdrawal in parts is paid with its last one.
+    fn paid_per_s(&self, times: &RangeInclusive<u64>) -> f64 {
+        let mut paid_us = HashMap::new();
+        for (_, payout) in self.planned() {
+            let taken = self.ledger.get(&payout.txid).and_then(|seen| seen.taken);
+            let time_us = taken.map_or(u64::MAX, |(_, time_us)| time_us);
+            for payment in &payout.payments {
+                paid_us
+                    .entry(payment.sequence)
+                    .and_modify(|last: &mut u64| *last = time_us.max(*last))
+                    .or_insert(time_us);
+            }
+        }
+        let paid = paid_us.values().filter(|time_us| times.contains(*time_us)).count();
+        rounded(paid as f64 * 1e6 / (times.end() - times.start()).max(1) as f64)
+    }
+
+    /// A request waits from its scheduled send until the log accepts it, or else until its client stops.
+    fn acceptance_gap_us(&self, times: &RangeInclusive<u64>) -> u64 {
+        let accepted = Vec::from_iter(self.history.events().filter_map(|(block, event)| match event {
+            Event::Accepted { request, .. } => Some(((request.account, request.id), block.time_us)),
+            _ => None,
+        }));
+        let accepted_us = Vec::from_iter(accepted.iter().map(|(_, time_us)| *time_us));
+        let accepted: HashMap<_, _> = accepted.into_iter().collect();
+        let withdrawals = self
+            .history
+            .exchanges
+            .iter()
+            .filter(|it| RequestKind::of(&it.request) == RequestKind::Withdrawal);
+        let waiting = withdrawals.map(|it| {
+            it.scheduled_us
+                ..accepted.get(&(it.request.account, it.request.id)).copied().unwrap_or(it.answered_us)
+        });
+        flow::longest_gap_us(waiting, &accepted_us, times)
+    }
+
+    /// How long the ledger needs to mine all of ours that it took during the sweep, payouts too.
+    fn sweep_limit_s(&self, span: &Span, sweep_s: f64) -> f64 {
+        let is_in_sweep =
+            |time_us| time_us > span.activated_us && seconds(span.activated_us, time_us) <= sweep_s;
+        let ours = self.planned().filter_map(|(_, planned)| self.ledger.get(&planned.txid));
+        let mined =
+            ours.filter(|it| it.mined.is_some() && it.taken.is_some_and(|(_, time_us)| is_in_sweep(time_us)));
+        let (vbytes, params) =
+            (mined.map(|it| it.transaction().vsize()).sum::<usize>(), &self.history.genesis.charter.params);
+        rounded(vbytes as f64 / params.block_vbytes as f64 * params.block_interval_ms as f64 / 1e3)
     }
 
     fn overhead(&self, times: &RangeInclusive<u64>) -> f64 {
