@@ -5,6 +5,7 @@ Each module names its `CLAUSES`, and its `check` yields `(clause, holds, about w
 
 from collections import Counter, defaultdict
 
+from conformance import batches
 from facts import Facts
 
 from . import archive, books, brake, coins, deposits, fairness, keys, log, loss, operators, outsiders, parts, patience
@@ -12,7 +13,7 @@ from . import prices, proofs, reads, rules, secrets, solvency, sponsors, transac
 
 PROMISES = {"P1": coins, "P2": keys, "P3": deposits, "P4": withdrawals, "P5": secrets}
 PROMISES |= {"Transactions": transactions, "The log": log, "Reads and recovery": reads, "The rules": rules}
-PROMISES |= {"Sponsors": sponsors}
+PROMISES |= {"Sponsors": sponsors, "The planner, as documented": batches}
 BOOKS = {"Addresses and statements": books}
 BY_PROFILE = {
     "faults": PROMISES | BOOKS | {"Parts": parts},

@@ -1,11 +1,5 @@
-"""What the federation's transactions are made of, and when. P1, P3 and P4 rest on these rules of docs/protocol.md."""
+"""What the federation's transactions are made of. P1, P3 and P4 rest on these rules of docs/protocol.md."""
 
-from bisect import bisect_right
-from collections import defaultdict
-from itertools import groupby, islice, pairwise
-from types import SimpleNamespace
-
-from bitcoin import verifies
 from facts import NEVER
 from record import HOOK
 
@@ -15,12 +9,9 @@ CLAUSES = {
     "ripe": "its coins had settled when it was planned",
     "apart": "held coins that are kept apart are spent only with each other, and only to the federation",
     "landed": "a planned transaction is in the final chain, and was shown as settled with its block",
-    "batched": "a batch stays open for `batch_interval_ms`, unless that is waived, and no longer than it must",
-    "turns": "behind two unsigned turns only a request closed a batch, and left at most 12 payouts and 330 inputs unsigned",
 }
 
-MAX_VBYTES, MAX_INPUTS, QUIET_MS, LONGEST_GAP_MS = 10_000, 165, 1_000, 30_000
-MAX_UNSIGNED_PAYOUTS, MIN_PIECE = 12, 100_000
+MAX_VBYTES, MAX_INPUTS = 10_000, 165
 
 
 def check(facts):
@@ -30,7 +21,6 @@ def check(facts):
     shown = {event["transaction"]["txid"]: (event["height"], event["position"]) for event in facts.happened("settled")}
     for txid in facts.planned_at:
         yield "landed", shown.get(txid) == (facts.mined_at.get(txid), facts.settlement_of(txid)), txid
-    yield from check_batches(facts)
 
 
 def check_transaction(facts, transaction, position):
@@ -59,130 +49,3 @@ def check_transaction(facts, transaction, position):
     apart = [coin in facts.held and position < facts.releases.get(coin, [NEVER])[0] for coin in inputs]
     if any(apart):
         yield "apart", all(apart) and not payments, txid
-
-
-def unsigned_turns(facts):
-    """By position, the payouts that were in flight at its end, and for which the log had no valid signatures."""
-    offers, unsigned = defaultdict(list), defaultdict(set)
-    for entry in facts.entries["signed"]:
-        offers[entry.number].append(entry)
-    for plan in (plan for plan in facts.plans if plan["payments"] and plan["txid"] in facts.seen):
-        txid = plan["txid"]
-        spent = [facts.outputs[coin] for coin in facts.seen[txid].inputs]
-        messages, keys = list(facts.seen[txid].sighashes(spent)), [script[2:] for _, script in spent]
-        whole = (entry for entry in offers[plan["number"]] if len(entry.signatures) == len(messages))
-        valid = (entry for entry in whole if all(map(verifies, keys, messages, entry.signatures)))
-        end = min([facts.settlement_of(txid), len(facts.log) + 1, *(entry.position for entry in islice(valid, 1))])
-        for position in range(facts.planned_at[txid], end):
-            unsigned[position].add(txid)
-    return unsigned
-
-
-def usual_times(facts, uptime):
-    """The positions at which a block settled, and the usual time to settle from each on."""
-    newest, first = defaultdict(int), facts.params
-    for txid in facts.turns:
-        newest[facts.mined_at.get(txid)] = max(newest[facts.mined_at.get(txid)], facts.planned_at[txid])
-    usual = {0: (usual_ms := (first.confirmation_depth + 2) * first.block_interval_ms)}
-    for height, position in sorted(facts.settled_at.items()):
-        if height in newest and position < len(uptime):
-            usual_ms = (7 * usual_ms + uptime[position] - uptime[newest[height]]) // 8
-        usual[position] = usual_ms
-    return usual
-
-
-def lives(facts):
-    """Each coin's key and amount, and from when it may be of the vault, from when it is surely free, and when it went."""
-    plans = {plan["txid"]: plan for plan in facts.plans}
-    gone = {coin: facts.planned_at.get(txid, 0) for txid, (each, _) in facts.taken.items() for coin in each.inputs}
-    left = {event["coin"]["outpoint"]: event["position"] for event in facts.happened("coin_left")}
-    for coin, (amount, script) in facts.coins.items():
-        plan, settled = plans.get(coin[0]), facts.settlement_of(coin[0])
-        is_change = plan and "move" not in plan["purpose"] and settled <= facts.retired_at.get(plan["signer"], NEVER)
-        mature = facts.settled_at.get(facts.mined_at.get(coin[0], NEVER) + facts.params.seasoning_blocks, NEVER)
-        since, free = facts.planned_at.get(coin[0], settled), settled if is_change else mature
-        if coin in facts.held:
-            since, free = facts.releases.get(coin, [NEVER])[0], NEVER
-        end = min(gone.get(coin, NEVER), left.get("{}:{}".format(*coin), NEVER))
-        yield facts.epoch_of[script]["epoch"], amount, since, free, end
-
-
-def longest_gap(facts, uptime):
-    """The gap S ÷ F of docs/protocol.md. Where the record leaves a choice, we take the longer gap."""
-    usual, coins = usual_times(facts, uptime), sorted(lives(facts), key=lambda coin: -coin[1])
-    reviews = sorted(usual)
-    flights = [(facts.planned_at[txid], facts.settlement_of(txid)) for txid in facts.turns]
-
-    def worked_out_at(position, batch):
-        params, review = facts.params_at(position + 1), reviews[bisect_right(reviews, position) - 1]
-        ages = (uptime[position] - uptime[planned] for planned, settled in flights if planned <= position < settled)
-        settle_ms = max([usual[review] + uptime[position] - uptime[review], *ages])
-        vault = sum(amount for _, amount, since, _, end in coins if since <= position and review <= end)
-        unit = max(max(vault // params.pool_coins, MIN_PIECE) // 8, 2 * params.min_deposit)
-        plenty, count = settle_ms // max(params.batch_interval_ms, 25) + 1, 0
-        for epoch in (each["epoch"] for each in facts.epochs if each["activated_at"] <= position):
-            if position < facts.retired_at.get(epoch, NEVER) and not cannot_pay(facts, epoch, position, uptime):
-                pool = [amount for key, amount, _, free, end in coins if key == epoch and free <= position < end]
-                # An open batch can give coins back, so it may have held the largest.
-                pool = pool[batch.inputs if epoch == batch.signer and position >= batch.start else 0 :]
-                whole = sum(amount >= unit for amount in pool[:plenty])
-                count += whole + sum(pool[whole:]) // unit
-        return min(LONGEST_GAP_MS, settle_ms // max(1, count))
-
-    def at(position, last_payout, batch):
-        """For the close of this block, which comes before its review. Not every review shows in the record."""
-        known = max(last_payout, reviews[bisect_right(reviews, position - 1) - 1])
-        return max(worked_out_at(each, batch) for each in range(known, max(known + 1, position)))
-
-    return at
-
-
-def waited(uptime, start, position):
-    """The time at `position`, for a batch open since `start`: a block that does not move the clock counts as 25 ms."""
-    return uptime[position] + 25 * sum(uptime[at] == uptime[at - 1] for at in range(start, position + 1))
-
-
-def cannot_pay(facts, epoch, position, uptime):
-    """Whether this is an old key, and fewer than t of its proven members have reported lately."""
-    if facts.epoch_at(position)["epoch"] == epoch:
-        return False
-    committee = facts.committee(ceremony := facts.ceremony_of(epoch))
-    proofs = (each for each in facts.happened("member_ready") if each["position"] <= position)
-    proven = {each["member"] for each in proofs if each["ceremony"] == ceremony["ceremony"]}
-    reports = (each for each in facts.entries["report"] if each.position <= position)
-    present = {each.author for each in reports if uptime[position] - uptime[each.position] <= facts.params.presence_ms}
-    able = (card["name"] in proven and card["identity"] in present for card in committee["members"])
-    return sum(able) < committee["threshold"]
-
-
-def check_batches(facts):
-    uptime, interval = facts.uptime, facts.params.batch_interval_ms
-    gap_at, unsigned = longest_gap(facts, uptime), unsigned_turns(facts)
-    batches = groupby(zip(facts.payments, facts.accepted), lambda pair: pair[0].txid)
-    firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]
-    signers = {plan["txid"]: plan["signer"] for plan in facts.plans}
-    in_parts = {payment.txid for payment in facts.payments if len(payment.parts) > 1}
-    last_close, last_position = -NEVER, None
-    for (txid, first), (_, following) in pairwise([*firsts, (None, {})]):
-        start, close = first["position"], facts.planned_at[txid]
-        age_ms = max(0, facts.log[start].time - facts.time_of(first))
-        opened = max(uptime[start] - age_ms, uptime[start - 1])
-        due = opened if opened - last_close >= max(QUIET_MS, interval) else opened + interval
-        # A request that needs another key's coins, or more room, starts the next batch at once.
-        may_be_cut = following.get("position") == close or txid in in_parts
-        is_forced = any(volume.base == close for volume in facts.volumes)  # So does a volume's end.
-        is_forced = is_forced or cannot_pay(facts, signers[txid], close, uptime)
-        may_be_cut = may_be_cut or is_forced
-        is_late = close > start and (before := waited(uptime, start, close - 1)) >= due
-        is_late = is_late and len({facts.turns[each] for each in unsigned[close - 1]}) < 2
-        if is_late and last_position:
-            batch = SimpleNamespace(start=start, signer=signers[txid], inputs=len(facts.seen[txid].inputs))
-            is_late = before >= last_close + gap_at(close - 1, last_position, batch)
-        # A withdrawal in parts closes the open batch, and takes the turn after it at once.
-        earlier = [each for each in unsigned[close] if facts.turns[each] < facts.turns[txid]]
-        has_turn = len({facts.turns[each] for each in earlier}) < 2 + (txid in in_parts and last_position == close)
-        inputs = sum(len(facts.seen[each].inputs) for each in [*earlier, txid])
-        may_queue = txid not in in_parts and len(earlier) < MAX_UNSIGNED_PAYOUTS and inputs <= 2 * MAX_INPUTS
-        yield "turns", has_turn or (may_queue and following.get("position") == close) or is_forced, (txid, earlier)
-        yield "batched", (waited(uptime, start, close) >= due or may_be_cut) and not is_late, (txid, start, close)
-        last_close, last_position = uptime[close], close
