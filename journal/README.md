@@ -178,6 +178,6 @@ Each numbered file records one decision: the problem, the options with their fig
 | 109 | [Who can sign](109-who-can-sign.md) | Margins go by a roll call and by the links between signers, in one place for all readers. | Yes |
 | 112 | [Answers after the question](112-answers-after-the-question.md) | A signer counts for `may-leave` once it takes a block, a cut's file must fit an approval, and an unconfirmed live audit fails. | Yes |
 | 113 | [What a gateway does not know](113-what-a-gateway-does-not-know.md) | Descriptors give the total of the dust that they may miss, and a gateway that has not caught up names no position. | Yes |
-| 114 | [Rounds of faults](114-rounds.md) | After each round of faults on a pruned log, every node must return unaided. CI does not play it yet. | Yes |
+| 114 | [Rounds of faults](114-rounds.md) | After each round of faults on a pruned log, every node must return unaided. | Yes; since 118, CI plays it |
 | 115 | [What this round's fixes cost](115-what-the-fixes-cost.md) | A handover takes as long as before, with 5% more memory. Sponsors pay half as much again in a spike on a fast ledger. | Yes |
 | 116 | [The last check of rules 4](116-the-last-check.md) | Of 22 runs, 21 held and one failed by its script. Of the outside testers' 84 scripts, 8 still show their bugs. | Yes |
