@@ -4,11 +4,13 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::model::Limits;
+
+const DAY_MS: u64 = 86_400_000;
 
 /// The ledger's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +37,35 @@ pub struct Config {
     /// How long a transaction may wait in the mempool.
     #[serde(default = "default_mempool_expiry_s")]
     pub mempool_expiry_s: u64,
+    /// With this table it is one provider's node, and mines nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provider: Option<ProviderNode>,
+}
+
+/// A node with a mempool of its own, and with Bitcoin Core's threads and queue. Its blocks come from the miner, which
+/// also keeps the record of all nodes' verdicts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProviderNode {
+    /// The miner's URL. Its user name is this node's name in the record.
+    pub miner: String,
+    /// How long each submission holds a thread before it is judged.
+    pub call_ms: u64,
+    /// The mean waits of a transaction before it leaves its first node, and then before it is announced to this one.
+    #[serde(default = "default_relay_ms")]
+    pub relay_ms: [u64; 2],
+}
+
+impl ProviderNode {
+    /// With Core's delays.
+    pub fn new(miner: String, call_ms: u64) -> Self {
+        Self { miner, call_ms, relay_ms: default_relay_ms() }
+    }
+}
+
+/// Core's, to an outbound and to an inbound peer.
+fn default_relay_ms() -> [u64; 2] {
+    [2_000, 5_000]
 }
 
 fn default_block_interval_ms() -> u64 {
@@ -65,6 +96,7 @@ impl Config {
             block_vbytes: default_block_vbytes(),
             mempool_bytes: default_mempool_bytes(),
             mempool_expiry_s: default_mempool_expiry_s(),
+            provider: None,
         }
     }
 
@@ -85,6 +117,14 @@ impl Config {
         );
         ensure!(self.mempool_bytes >= 1_000_000, "`mempool_bytes` must be at least 1000000");
         ensure!(self.mempool_expiry_s > 0, "`mempool_expiry_s` must be at least 1");
+        if let Some(ProviderNode { miner, call_ms, relay_ms }) = &self.provider {
+            chain::Client::new(miner).context("`provider.miner`")?;
+            ensure!(*call_ms <= DAY_MS, "`provider.call_ms` must be at most a day");
+            ensure!(
+                relay_ms.iter().all(|mean| (1..=DAY_MS).contains(mean)),
+                "each of `provider.relay_ms` must be from 1 to a day"
+            );
+        }
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The stand-in ledger's methods for tests. Core has none of them, and no federation node may call them.
 
 use std::{
+    collections::HashMap,
     sync::{Arc, Mutex},
     time::SystemTime,
 };
@@ -27,6 +28,36 @@ pub struct Submission {
     pub accepted: bool,
     /// Why it was rejected.
     pub reason: Option<String>,
+    /// The provider's node that gave the verdict, if the miner did not. Such rows are in the order of their arrival at the
+    /// miner, so sort by [`Self::unix_us`], which is on the miner's clock and never falls for one node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
+    /// How far off that time may be.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub error_us: u64,
+    /// In a brief page: the index of an earlier row of that page, whose bytes this one leaves out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub same_as: Option<u64>,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
+}
+
+/// Decodes the transactions of one brief page, each once.
+pub struct Decoder<T>(HashMap<u64, Option<T>>);
+
+impl<T> Default for Decoder<T> {
+    fn default() -> Self {
+        Self(HashMap::new())
+    }
+}
+
+impl<T: Clone> Decoder<T> {
+    /// The next row's transaction, which `from_hex` makes unless an earlier row had it.
+    pub fn decode(&mut self, row: &Submission, from_hex: impl FnOnce(&str) -> Option<T>) -> Option<T> {
+        self.0.entry(row.same_as.unwrap_or(row.index)).or_insert_with(|| from_hex(&row.hex)).clone()
+    }
 }
 
 impl Submission {
@@ -107,6 +138,16 @@ impl Sim {
     /// One page of the record. It may be shorter than `limit`; only an empty page means the end.
     pub async fn submissions(&self, from: u64, limit: u64) -> Result<Vec<Submission>, Error> {
         self.client.call("sim_submissions", json!([from, limit])).await
+    }
+
+    /// The same, with each transaction's bytes only once. A [`Decoder`] reads it.
+    pub async fn brief_submissions(&self, from: u64, limit: u64) -> Result<Vec<Submission>, Error> {
+        self.client.call("sim_submissions", json!([from, limit, true])).await
+    }
+
+    /// Returns once the miner's record has all the verdicts that this node has given so far.
+    pub async fn await_report(&self) -> Result<(), Error> {
+        self.client.call("sim_await_report", json!([])).await
     }
 
     /// The record from index `from` to its end.

@@ -473,6 +473,8 @@ fn spend_twice(history: &mut History, really_signed: bool) {
             user: "s1".into(),
             transaction: Arc::new(transaction),
             accepted,
+            node: None,
+            error_us: 0,
         });
     };
     planned.inputs.truncate(1);

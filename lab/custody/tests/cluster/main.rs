@@ -10,6 +10,7 @@ mod demo;
 mod devnet;
 mod hardening;
 mod keys;
+mod ledger_nodes;
 mod present;
 mod proxy;
 mod recovery;

@@ -21,6 +21,7 @@ use super::{
         BALANCES, CARDS, COINS, CONFIG, CUSTODIANS, DATA, DEPOSITORS, GENESIS, KEY_FILE, MANIFEST,
         PASSPHRASE, REPLICA_CARDS,
     },
+    ledger_of,
     money::Money,
     placement::{listen, place_nodes},
 };
@@ -72,24 +73,34 @@ pub(super) fn init(dir: &Path, options: &Options) -> Result<Option<Ports>> {
     replicas.par_iter().try_for_each(|(node, key)| save_key(dir, node, key))?;
     sponsors.par_iter().try_for_each(|(node, key)| save_key(dir, node, key))?;
 
-    let ledger_url = |user: &str| format!("http://{user}:{password}@{}", nodes[0].address(nodes[0].ports[0]));
+    let login = |user: &str, to: &Node| format!("http://{user}:{password}@{}", to.address(to.ports[0]));
+    let ledger_url = |node: &Node| login(&node.name, ledger_of(node, &nodes));
+    let call_ms = options.own_call_ms()?;
+    let ledger_config = |node: &Node| ledger::Config {
+        listen: listen(node, 0),
+        provider: node
+            .provider
+            .and(call_ms)
+            .map(|call_ms| ledger::ProviderNode::new(ledger_url(node), call_ms)),
+        ..ledger.clone()
+    };
     let follower = follower::Config {
         recovery: Some(Recovery { sources: of(Role::Bulletin).map(Node::url).collect() }),
         ..follower::Config::new(genesis_file())
     };
     for node in &nodes {
         match node.role {
-            Role::Ledger => save_config(dir, node, &ledger),
+            Role::Ledger => save_config(dir, node, &ledger_config(node)),
             Role::Bulletin => save_config(dir, node, &replica_config(node, &follower, options.has_regions())),
-            Role::Signer => save_config(dir, node, &signer_config(node, &follower, ledger_url(&node.name))),
+            Role::Signer => save_config(dir, node, &signer_config(node, &follower, ledger_url(node))),
             Role::Gateway => save_config(dir, node, &gateway_config(node, &follower, of(Role::Sponsor))),
-            Role::Sponsor => save_config(dir, node, &sponsor_config(node, &follower, ledger_url(&node.name))),
+            Role::Sponsor => save_config(dir, node, &sponsor_config(node, &follower, ledger_url(node))),
         }?;
     }
     let manifest = Manifest {
         federation_id: Genesis::parse(&genesis)?.id,
         genesis: GENESIS.into(),
-        ledger: ledger_url("user"),
+        ledger: login("user", &nodes[0]),
         gateways: of(Role::Gateway).map(Node::url).collect(),
         sponsors: sponsors.iter().map(|(_, key)| wallet_address(key)).collect(),
         nodes: nodes.clone(),

@@ -30,7 +30,7 @@ pub struct Manifest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// The stand-in ledger.
+    /// The stand-in ledger: the miner, which is named `ledger`, or a provider's node.
     Ledger,
     /// A replica of the log.
     Bulletin,
@@ -45,13 +45,13 @@ pub enum Role {
 /// One process. Its config, keys and log lie in the folder that has its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Node {
-    /// `ledger`, or a number after `b`, `g`, `p` or `s`.
+    /// `ledger`, or a number after `b`, `g`, `l`, `p` or `s`.
     pub name: String,
     /// What it does.
     pub role: Role,
     /// Where it runs.
     pub host: String,
-    /// Who hosts it, if the devnet has providers. The ledger that all share is nobody's.
+    /// Who hosts it, if the devnet has providers. The miner is nobody's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub provider: Option<Provider>,
     /// Every port that it listens on. A replica's first is for its peers, and its second for clients.
@@ -85,6 +85,12 @@ impl Node {
     pub fn log_file(&self) -> PathBuf {
         Path::new(&self.name).join("log")
     }
+}
+
+/// The ledger node that this node calls: its provider's, or else the miner, which is the first of all `nodes`.
+pub(crate) fn ledger_of<'a>(node: &Node, nodes: &'a [Node]) -> &'a Node {
+    let is_own = |it: &&Node| it.role == Role::Ledger && it.provider == node.provider && it.name != node.name;
+    nodes.iter().find(is_own).unwrap_or(&nodes[0])
 }
 
 impl Manifest {

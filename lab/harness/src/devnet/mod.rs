@@ -36,8 +36,9 @@ use federation::{Card, genesis::Replica};
 use follower::{Federation, Recovery};
 pub use layout::{KEY_FILE, PASSPHRASE};
 use ledger::sim::Sim;
+pub(crate) use manifest::ledger_of;
 pub use manifest::{Manifest, Node, Role};
-pub use options::{Options, Usage, expand_names, expand_replicas};
+pub use options::{LedgerNodes, Options, Usage, expand_names, expand_replicas};
 pub use probes::Metrics;
 pub use providers::Provider;
 use rustix::process::Signal;
@@ -54,6 +55,8 @@ use crate::Depositors;
 // covers it; see docs/testing.md.
 /// If this variable is set, temporary devnets leave their folders, with the nodes' logs.
 const KEEP: &str = "CUSTODY_KEEP_DEVNET";
+
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A handle on a devnet's folder. Nodes outlive it, unless the devnet is a temporary one.
 pub struct Devnet {
@@ -92,7 +95,7 @@ impl Devnet {
         Ok(Self {
             binary: std::path::absolute(binary)?,
             federation: config.load(dir.join(MANIFEST))?,
-            ledger: Sim::new(chain::Client::new(&manifest.ledger)?.with_timeout(Duration::from_secs(60))),
+            ledger: Sim::new(chain::Client::new(&manifest.ledger)?.with_timeout(LEDGER_TIMEOUT)),
             dir,
             manifest,
             _ports: None,
@@ -197,7 +200,17 @@ impl Devnet {
         &self.federation
     }
 
-    /// The stand-in ledger.
+    /// The providers' ledger nodes, by name. There are none if all share the miner.
+    pub fn ledger_nodes(&self) -> Result<Vec<(String, Sim)>> {
+        let (login, _) = self.manifest.ledger.split_once('@').context("the ledger's URL has no login")?;
+        let sim = |node: &Node| {
+            let client = chain::Client::new(&format!("{login}@{}", node.address(node.ports[0])))?;
+            Ok((node.name.clone(), Sim::new(client.with_timeout(LEDGER_TIMEOUT))))
+        };
+        self.with_role(Role::Ledger).filter(|node| node.provider.is_some()).map(sim).collect()
+    }
+
+    /// The stand-in ledger's miner.
     pub fn ledger(&self) -> &Sim {
         &self.ledger
     }

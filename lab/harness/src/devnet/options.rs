@@ -14,6 +14,7 @@ use toml::{Table, Value};
 const REGIONS_BATCH_INTERVAL_MS: u64 = 25;
 
 const SHORT_SEASONING_BLOCKS: u64 = 4;
+const LEDGER_CALL_MS: u64 = 10;
 
 /// The ledger's config fields that the devnet chooses itself.
 const NOT_PARAMETERS: [&str; 3] = ["listen", "password", "data_dir"];
@@ -68,7 +69,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE", conflicts_with = "depositors")]
     pub balances_file: Option<PathBuf>,
     /// Where nodes run, as `node,host` lines [default: all on loopback]. The ledger's name is `ledger`, and a
-    /// sponsor without a line runs beside it.
+    /// sponsor without a line runs beside the ledger node that it calls.
     #[arg(long, value_name = "FILE")]
     pub hosts: Option<PathBuf>,
     /// The first of the consecutive ports that nodes listen on [default: free ones].
@@ -89,6 +90,14 @@ pub struct Options {
     /// Give each provider this many members, in that order, such as 33,27,20,12,8. Implies --providers.
     #[arg(long, value_name = "LIST", value_delimiter = ',', action = clap::ArgAction::Set)]
     pub provider_sizes: Option<Vec<u16>>,
+    // Choose `own` to measure signing: one mempool shows every member each transaction at once, which no real network
+    // does. It is off because it takes five more processes (journal/125-a-ledger-node-at-each-provider.md).
+    /// Which ledger node the signers and sponsors call.
+    #[arg(long, value_enum, value_name = "CHOICE", default_value = "shared")]
+    pub ledger_nodes: LedgerNodes,
+    /// With --ledger-nodes own: how long each submission to such a node takes [default: 10].
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=60_000))]
+    pub ledger_call_ms: Option<u64>,
     /// The links' speed in Mbit/s, if the log's budget must suit them. It caps nothing by itself.
     #[arg(skip)]
     pub link_mbit: Option<u32>,
@@ -97,9 +106,22 @@ pub struct Options {
     pub set: Vec<String>,
 }
 
+/// Which ledger node the signers and sponsors call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum LedgerNodes {
+    /// The miner, so that all have one mempool.
+    Shared,
+    /// Their provider's, named l1 to l5, which has its own mempool and Bitcoin Core's threads, queue and relay. Implies --providers.
+    Own,
+}
+
 /// Another default, for a devnet with providers.
-fn at_providers(value: &'static str) -> [(&'static str, ArgPredicate, &'static str); 2] {
-    [("providers", "true".into(), value), ("provider_sizes", ArgPredicate::IsPresent, value)]
+fn at_providers(value: &'static str) -> [(&'static str, ArgPredicate, &'static str); 3] {
+    [
+        ("providers", "true".into(), value),
+        ("provider_sizes", ArgPredicate::IsPresent, value),
+        ("ledger_nodes", "own".into(), value),
+    ]
 }
 
 /// The command line's defaults.
@@ -137,7 +159,16 @@ impl Options {
 
     /// Whether the nodes are dealt to five providers.
     pub fn has_providers(&self) -> bool {
-        self.providers || self.provider_sizes.is_some()
+        self.providers || self.provider_sizes.is_some() || self.ledger_nodes == LedgerNodes::Own
+    }
+
+    /// How long a submission to a provider's ledger node takes, if there are such nodes.
+    pub(super) fn own_call_ms(&self) -> Result<Option<u64>, Usage> {
+        match (self.ledger_nodes, self.ledger_call_ms) {
+            (LedgerNodes::Own, call_ms) => Ok(Some(call_ms.unwrap_or(LEDGER_CALL_MS))),
+            (LedgerNodes::Shared, None) => Ok(None),
+            (LedgerNodes::Shared, Some(_)) => Err(Usage("--ledger-call-ms needs --ledger-nodes own".into())),
+        }
     }
 
     pub(super) fn has_regions(&self) -> bool {

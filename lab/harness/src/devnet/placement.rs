@@ -10,7 +10,7 @@ use anyhow::Result;
 use service::Ports;
 
 use super::{
-    Node, Options, Role, Usage,
+    Node, Options, Provider, Role, Usage,
     layout::{CONFIG, DATA, LEDGER},
     providers::Deal,
 };
@@ -20,6 +20,8 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
     let numbered =
         |prefix: &'static str, count: u16| (1..=count).map(move |number| format!("{prefix}{number}"));
     let mut kinds = vec![(LEDGER.to_string(), Role::Ledger, "ledger", 1)];
+    let ledger_nodes = options.own_call_ms()?.map_or(0, |_| Provider::ALL.len() as u16);
+    kinds.extend(numbered("l", ledger_nodes).map(|name| (name, Role::Ledger, "ledger", 1)));
     kinds.extend(numbered("g", options.gateways).map(|name| (name, Role::Gateway, "gateway", 1)));
     kinds.extend(
         numbered("b", options.replicas + options.spare_replicas)
@@ -38,9 +40,11 @@ pub(super) fn place_nodes(options: &Options) -> Result<(Vec<Node>, Option<Ports>
         return Err(Usage(format!("--base-port {base} leaves no room for {needed} ports")).into());
     }
     let mut hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
-    if let Some(beside_ledger) = hosts.get(LEDGER).cloned() {
-        numbered("p", options.sponsors)
-            .for_each(|name| _ = hosts.entry(name).or_insert(beside_ledger.clone()));
+    let called = numbered("l", ledger_nodes).cycle().chain(std::iter::repeat(LEDGER.to_string()));
+    for (sponsor, ledger) in numbered("p", options.sponsors).zip(called) {
+        if let Some(beside_ledger) = hosts.get(&ledger).cloned() {
+            hosts.entry(sponsor).or_insert(beside_ledger);
+        }
     }
     if let Some((name, ..)) = kinds.iter().find(|(name, ..)| !hosts.contains_key(name))
         && !hosts.values().all(|host| is_loopback(host))

@@ -10,7 +10,7 @@ use bitcoin::{
 };
 use federation::Height;
 
-use super::{History, addresses::Addresses};
+use super::{History, Submitted, addresses::Addresses};
 
 /// Whether this is 240 sat to BIP 433's pay-to-anchor script.
 pub(crate) fn is_hook(output: &TxOut) -> bool {
@@ -24,6 +24,8 @@ pub(crate) struct Seen<'a> {
     pub(crate) versions: Vec<&'a Transaction>,
     /// The index and time of its first acceptance.
     pub(crate) taken: Option<(usize, u64)>,
+    /// The index of each node's first acceptance.
+    taken_by_nodes: Vec<usize>,
     pub(crate) mined: Option<Height>,
 }
 
@@ -34,6 +36,20 @@ impl<'a> Seen<'a> {
 
     pub(crate) fn is_valid(&self) -> bool {
         self.taken.is_some() || self.mined.is_some()
+    }
+
+    /// Whether the record proves that some node had taken it before any took `later`, however wrong their clocks are within
+    /// their bounds. One node's own order needs no clock.
+    pub(crate) fn is_surely_before(&self, later: &Seen, record: &[Submitted]) -> bool {
+        let precedes = |first: usize, second: usize| {
+            let (one, other) = (&record[first], &record[second]);
+            first < second
+                && (one.node == other.node || one.time_us + one.error_us + other.error_us <= other.time_us)
+        };
+        later
+            .taken_by_nodes
+            .iter()
+            .all(|&second| self.taken_by_nodes.iter().any(|&first| precedes(first, second)))
     }
 
     pub(crate) fn inputs(&self) -> impl Iterator<Item = OutPoint> + use<'a> {
@@ -60,6 +76,10 @@ impl<'a> Ledger<'a> {
             let seen = &mut ledger.transactions[place];
             if submitted.accepted {
                 seen.taken.get_or_insert((index, submitted.time_us));
+                if seen.taken_by_nodes.iter().all(|&other| history.submissions[other].node != submitted.node)
+                {
+                    seen.taken_by_nodes.push(index);
+                }
             }
         }
         for (block, height) in history.chain.iter().zip(0..) {
@@ -76,7 +96,13 @@ impl<'a> Ledger<'a> {
         let txid = transaction.compute_txid();
         let index = *self.index.entry(txid).or_insert(self.transactions.len());
         if index == self.transactions.len() {
-            self.transactions.push(Seen { txid, versions: Vec::new(), taken: None, mined: None });
+            self.transactions.push(Seen {
+                txid,
+                versions: Vec::new(),
+                taken: None,
+                taken_by_nodes: Vec::new(),
+                mined: None,
+            });
         }
         let seen = &mut self.transactions[index];
         if !seen.versions.contains(&transaction) {

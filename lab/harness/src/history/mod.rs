@@ -6,7 +6,7 @@ pub(crate) mod addresses;
 pub(crate) mod ledger;
 pub(crate) mod waits;
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use bitcoin::{Block, OutPoint, Transaction, secp256k1::schnorr::Signature};
 use federation::{
@@ -37,7 +37,8 @@ pub struct History {
     pub listings: Vec<Listing>,
     /// Some accounts' whole statements, from each gateway.
     pub statements: Vec<client::api::Statement>,
-    /// The ledger's whole record, in order, rejected transactions too.
+    /// The ledger's whole record, rejected transactions too. Each node's verdicts are in their order, and those of
+    /// different nodes by their times.
     pub submissions: Vec<Submitted>,
     /// The best chain, by height from 0. It may end at any settled block.
     pub chain: Vec<Arc<Block>>,
@@ -152,6 +153,10 @@ pub struct Submitted {
     pub transaction: Arc<Transaction>,
     /// Whether the ledger took it.
     pub accepted: bool,
+    /// The provider's node that gave it, if the miner did not.
+    pub node: Option<Arc<str>>,
+    /// How far off its time may be, which was read on another machine's clock.
+    pub error_us: u64,
 }
 
 /// A client saw that a block was settled, and *then* asked the ledger for its tip.
@@ -185,6 +190,14 @@ impl History {
     /// Every event, with its block.
     pub fn events(&self) -> impl Iterator<Item = (&LogBlock, &Event)> {
         self.log.iter().flat_map(|block| block.events.iter().map(move |event| (block, event)))
+    }
+
+    /// How far off the end of a wait may be, at most. It is 0 if the clients and all ledger nodes had one clock.
+    pub fn clock_error_ms(&self) -> f64 {
+        let mut taken = HashSet::new();
+        let firsts =
+            self.submissions.iter().filter(|it| it.accepted && taken.insert(Arc::as_ptr(&it.transaction)));
+        firsts.map(|it| it.error_us).max().unwrap_or(0) as f64 / 1e3
     }
 
     /// What members have put on the log as the signatures of each plan. A liar's may be junk.

@@ -11,7 +11,7 @@ use toml::{Table, Value};
 use super::{Shape, relay::Route};
 use crate::{
     Devnet, Role,
-    devnet::{Node, layout::LEDGER},
+    devnet::{Node, layout::LEDGER, ledger_of},
 };
 
 /// The load's name on the network.
@@ -37,7 +37,7 @@ pub(super) fn wire(
     let mut wires = Wires { devnet, shape, exposed, port, caller: CLIENTS, routes: Vec::new() };
     let gateways = devnet.with_role(Role::Gateway).map(|node| Ok(format!("http://{}", wires.to(node, 0)?)));
     let gateways = gateways.collect::<Result<_>>()?;
-    for node in devnet.nodes().iter().filter(|node| node.role != Role::Ledger) {
+    for node in devnet.nodes().iter().filter(|node| node.name != LEDGER) {
         wires.caller = &node.name;
         devnet.configure(&node.name, |config| wires.connect(node.role, config))?;
     }
@@ -86,6 +86,9 @@ struct Wires<'a> {
 
 impl Wires<'_> {
     fn connect(&mut self, role: Role, config: &mut Table) -> Result<()> {
+        if role == Role::Ledger {
+            return self.connect_to_ledger(&mut config["provider"]["miner"]);
+        }
         let follower = config.get_mut("follower").and_then(Value::as_table_mut).context("no follower")?;
         follower
             .insert("replicas".into(), self.routes_to(Role::Bulletin, 1, |node| node.name.clone())?.into());
@@ -102,12 +105,17 @@ impl Wires<'_> {
                     let endpoints = self.routes_to(role, 0, |node| node.address(node.ports[0]))?;
                     config.insert("endpoints".into(), endpoints.into());
                 }
-                let (login, _) =
-                    config["ledger"].as_str().and_then(|url| url.split_once('@')).context("no ledger")?;
-                config["ledger"] = format!("{login}@{}", self.to(self.devnet.node(LEDGER)?, 0)?).into();
+                self.connect_to_ledger(&mut config["ledger"])?;
             }
             Role::Gateway | Role::Ledger => {}
         }
+        Ok(())
+    }
+
+    fn connect_to_ledger(&mut self, url: &mut Value) -> Result<()> {
+        let (login, _) = url.as_str().and_then(|url| url.split_once('@')).context("no ledger")?;
+        let ledger = ledger_of(self.devnet.node(self.caller)?, self.devnet.nodes());
+        *url = format!("{login}@{}", self.to(ledger, 0)?).into();
         Ok(())
     }
 

@@ -6,12 +6,15 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::Result;
-use bitcoin::{Block, Transaction, TxOut};
-use chain::Client;
-use federation::{Amount, FeeRate, Height, State};
-use futures::{StreamExt, TryStreamExt, stream};
-use ledger::sim::Sim;
+use anyhow::{Context, Result};
+use bitcoin::{Block, Transaction};
+use chain::{Client, Error};
+use federation::{FeeRate, Height, State};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use ledger::{
+    clock::{Clock, Reading},
+    sim::{Decoder, Sim},
+};
 use tokio::sync::watch;
 
 use crate::{
@@ -20,7 +23,9 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(50);
-const CLOCK_PROBES: usize = 5;
+const PAGE_ROWS: u64 = 10_000;
+/// A ledger node that is silent for this long is lost with its provider.
+const GONE_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Watched {
@@ -66,43 +71,74 @@ pub(super) async fn watch_settlement(
     }
 }
 
-/// The whole record, with its times on our clock.
-pub(super) async fn submissions(ledger: &Sim) -> Result<Vec<Submitted>> {
-    let mut probes = HashMap::new();
-    for _ in 0..CLOCK_PROBES {
-        let output =
-            TxOut { value: Amount::from_sat(1_000), script_pubkey: ledger::sim::nobody().script_pubkey() };
-        let before = service::now_us() as i64;
-        probes.insert(ledger.pay(&[output], true).await?.compute_txid(), (before, service::now_us() as i64));
+/// Reads the miner's clock, throughout the run, since clocks drift.
+pub(super) async fn watch_clock(ledger: Client, clock: Arc<Mutex<Clock>>) {
+    loop {
+        if let Ok(reading) = Reading::of(&ledger).await {
+            lock(&clock).note(reading);
+        }
+        tokio::time::sleep(Reading::EVERY).await;
     }
+}
 
-    let (mut all, mut decoded) = (Vec::new(), HashMap::<String, Option<Arc<Transaction>>>::new());
-    let (mut next, mut least_offset, mut most_offset) = (0, i64::MIN, i64::MAX);
-    while let page = ledger.submissions(next, 1_000).await?
+/// Waits until the providers' nodes have given the miner all their verdicts, and names those that are gone.
+pub(super) async fn await_reports(nodes: &[(String, Sim)]) -> Result<Vec<String>> {
+    let gone = async |(name, node): &(String, Sim)| {
+        if node
+            .client()
+            .with_timeout(GONE_AFTER)
+            .get_network_info()
+            .await
+            .is_err_and(|it| matches!(it, Error::Unreachable(_)))
+        {
+            return Ok(Some(name.clone()));
+        }
+        node.await_report()
+            .await
+            .with_context(|| format!("{name} does not reach the miner with its verdicts"))?;
+        anyhow::Ok(None)
+    };
+    Ok(try_join_all(nodes.iter().map(gone)).await?.into_iter().flatten().collect())
+}
+
+/// The whole record, with its times on our clock.
+pub(super) async fn submissions(ledger: &Sim, clock: &Mutex<Clock>) -> Result<Vec<Submitted>> {
+    let (mut all, mut next) = (Vec::new(), 0);
+    let (mut transactions, mut nodes) = (HashMap::new(), HashMap::new());
+    let mut from_hex = |hex: &str| {
+        let transaction: Transaction = chain::decode(hex).ok()?;
+        Some(Arc::clone(
+            transactions.entry(transaction.compute_wtxid()).or_insert_with(|| Arc::new(transaction)),
+        ))
+    };
+    while let page = ledger.brief_submissions(next, PAGE_ROWS).await?
         && !page.is_empty()
     {
         next += page.len() as u64;
+        let mut decoder = Decoder::default();
         for it in page {
-            // The ledger's verdict on a probe fell between our two readings of the clock.
-            if let Some((before, after)) = probes.get(&it.txid) {
-                least_offset = least_offset.max(before - it.unix_us as i64);
-                most_offset = most_offset.min(after - it.unix_us as i64);
-            }
-            let transaction =
-                decoded.entry(it.hex.clone()).or_insert_with(|| it.transaction().ok().map(Arc::new));
-            if let Some(transaction) = transaction.clone() {
+            if let Some(transaction) = decoder.decode(&it, &mut from_hex) {
                 all.push(Submitted {
                     time_us: it.unix_us,
                     user: it.user,
                     transaction,
                     accepted: it.accepted,
+                    node: it.node.map(|name| {
+                        Arc::clone(nodes.entry(name).or_insert_with_key(|name| name.as_str().into()))
+                    }),
+                    error_us: it.error_us,
                 });
             }
         }
     }
-    let offset =
-        if (least_offset..=most_offset).contains(&0) { 0 } else { least_offset.midpoint(most_offset) };
-    all.iter_mut().for_each(|it| it.time_us = it.time_us.saturating_add_signed(offset));
+    if !nodes.is_empty() {
+        all.sort_by_key(|it| it.time_us);
+    }
+    let clock = lock(clock);
+    for it in &mut all {
+        let ours = clock.to_ours(it.time_us).context("the ledger's clock could not be read")?;
+        (it.time_us, it.error_us) = (ours.unix_us, it.error_us + ours.error_us);
+    }
     Ok(all)
 }
 

@@ -32,6 +32,7 @@ mod miner;
 mod package;
 mod policy;
 mod rejection;
+mod relay;
 mod script;
 mod submit;
 mod truc;

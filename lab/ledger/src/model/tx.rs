@@ -64,7 +64,7 @@ impl Tx {
         deserialize(bytes).map(Self::new)
     }
 
-    /// Reads a transaction that we verified before a restart.
+    /// Reads a transaction that we verified before a restart, or that a peer has.
     pub(crate) fn decode_verified(bytes: &[u8]) -> Result<Arc<Self>, encode::Error> {
         Self::decode(bytes).inspect(|tx| _ = tx.signatures.set(Ok(())))
     }

@@ -22,7 +22,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type Refusal = (StatusCode, &'static str);
 const TOO_LONG: Refusal = (StatusCode::PAYLOAD_TOO_LARGE, "The request is longer than 10 MiB\n");
-const OVERLOADED: Refusal = (StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded\n");
+pub const OVERLOADED: Refusal = (StatusCode::SERVICE_UNAVAILABLE, "Work queue depth exceeded\n");
 const TOO_SLOW: Refusal = (StatusCode::REQUEST_TIMEOUT, "The request's body did not come in time\n");
 const BROKEN: Refusal = (StatusCode::BAD_REQUEST, "The request's body is broken off\n");
 

@@ -14,6 +14,7 @@ impl Rpc {
         Ok(Self(Arc::new(Caller {
             node: Arc::new(Node::open(config)?),
             user: "fuzz".into(),
+            worker: Default::default(),
             _shares: Vec::new(),
         })))
     }

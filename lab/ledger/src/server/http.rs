@@ -17,10 +17,12 @@ use futures::StreamExt;
 use service::http::Limits;
 use tokio::net::TcpListener;
 
-use super::body::Bodies;
+use super::body::{Bodies, OVERLOADED};
 use super::methods::Caller;
 use super::node::Node;
 use super::rpc;
+use super::workers::Workers;
+use crate::Config;
 
 const LIMITS: Limits = Limits { connections: 4_096, idle: Duration::from_secs(300), buffer_bytes: 128 << 10 };
 const MAX_USER_BYTES: usize = 256;
@@ -32,10 +34,16 @@ struct Door {
     /// Hashes are compared, so that timing tells nothing about the password.
     password: sha256::Hash,
     bodies: Bodies,
+    workers: Option<Workers>,
 }
 
-pub async fn serve(listener: TcpListener, node: Arc<Node>, password: String, probes: service::Probes) {
-    let door = Door { node, password: sha256::Hash::hash(password.as_bytes()), bodies: Bodies::new() };
+pub async fn serve(listener: TcpListener, node: Arc<Node>, config: Config, probes: service::Probes) {
+    let door = Door {
+        node,
+        password: sha256::Hash::hash(config.password.as_bytes()),
+        bodies: Bodies::new(),
+        workers: config.provider.map(|provider| Workers::new(Duration::from_millis(provider.call_ms))),
+    };
     let router = Router::new().route("/", post(handle)).merge(probes.router()).with_state(Arc::new(door));
     match service::http::serve(listener, router, LIMITS).await {}
 }
@@ -46,8 +54,18 @@ async fn handle(State(door): State<Arc<Door>>, request: Request) -> Result<Respo
         return Err((StatusCode::UNAUTHORIZED, challenge, "Wrong user name or password\n").into_response());
     };
     let (body, shares) = door.bodies.read(request.into_body()).await.map_err(IntoResponse::into_response)?;
-    let caller = Caller { node: door.node.clone(), user, _shares: shares };
-    let (status, parts) = rpc::answer(&Arc::new(caller), &body).await;
+    let is_queued = door.workers.is_some();
+    let work = async move {
+        let worker = match &door.workers {
+            Some(workers) => Some(workers.next().await?),
+            None => None,
+        };
+        let caller = Caller { node: door.node.clone(), user, worker: worker.into(), _shares: shares };
+        Some(rpc::answer(&Arc::new(caller), &body).await)
+    };
+    // As in Core, a request keeps its place and runs although its caller has left.
+    let answer = if is_queued { tokio::spawn(work).await.ok().flatten() } else { work.await };
+    let (status, parts) = answer.ok_or_else(|| OVERLOADED.into_response())?;
     Ok(respond(status, parts))
 }
 

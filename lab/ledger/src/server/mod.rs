@@ -1,7 +1,7 @@
 //! The ledger as a network service.
 //!
 //! `http` lets requests in, `rpc` takes them apart, `methods` answers them in Core's shapes, and `node` is the only
-//! place that combines the ledger, its lock and its files.
+//! place that combines the ledger, its lock and its files. A provider's node also has `workers` and an `uplink`.
 
 mod block_cache;
 mod body;
@@ -15,6 +15,8 @@ mod params;
 mod record_writer;
 mod rpc;
 mod schedule;
+mod uplink;
+mod workers;
 
 use std::sync::Arc;
 
@@ -40,9 +42,12 @@ impl Server {
         let listener = service::bind(config.listen)?;
         tracing::info!(listen = %config.listen, height = node.tip().1, "the ledger is up");
         probes.set_ready(true);
-        tokio::spawn(schedule::mine(node.clone(), config.block_timing));
+        match &config.provider {
+            Some(provider) => uplink::start(&node, provider)?,
+            None => drop(tokio::spawn(schedule::mine(node.clone(), config.block_timing))),
+        }
         tokio::spawn(schedule::sync_record(node.clone()));
-        tokio::spawn(http::serve(listener, node, config.password.clone(), probes));
+        tokio::spawn(http::serve(listener, node, config.clone(), probes));
         Ok(server)
     }
 }

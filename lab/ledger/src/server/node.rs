@@ -10,8 +10,9 @@ use std::time::Instant;
 use bitcoin::hashes::Hash;
 use bitcoin::{BlockHash, ScriptBuf, Txid};
 use metrics::{describe_counter, describe_gauge, describe_histogram, gauge, histogram};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use service::{DataDir, now_us};
 use tokio::sync::{Mutex as Queue, MutexGuard, Semaphore, oneshot, watch};
 use tokio::task::block_in_place;
@@ -20,8 +21,8 @@ use super::block_cache::BlockCache;
 use super::budget::Budget;
 use super::record_writer::RecordWriter;
 use crate::Config;
-use crate::model::{Block, Change, Ledger, Submission, Tx, Unverified};
-use crate::store::{self, ChainFile};
+use crate::model::{Block, Change, FeeMarket, Ledger, Rate, Submission, Tx, Unverified};
+use crate::store::{self, ChainFile, Reports, Rows, Step};
 
 /// More inputs than this are a sweep's, and are verified in the background.
 const MAX_URGENT_INPUTS: usize = 64;
@@ -31,10 +32,26 @@ const SWEEPS_AT_THE_LOCKS: usize = 2;
 const TXID_LOCKS: usize = 4_096;
 const ANSWER_BUDGET_BYTES: usize = 512 << 20;
 
+/// Other people's traffic, as `sim_fee_market` gave it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Market {
+    pub sat_per_vbyte: f64,
+    pub share: f64,
+    pub floor: f64,
+}
+
 /// What all requests share.
 pub struct Node {
+    /// Or else it is a provider's node.
+    pub is_miner: bool,
     ledger: RwLock<Ledger>,
+    market: Mutex<Market>,
     record: RecordWriter,
+    reports: Mutex<Reports>,
+    /// At a provider's node: how many of its verdicts the miner has.
+    pub reported: watch::Sender<u64>,
+    /// How many changes the chain's file has.
+    pub changes: watch::Sender<usize>,
     /// Whoever holds this is the only one who changes the chain.
     chain: Queue<ChainFile>,
     /// Low-priority threads. They take no lock, so their slowness holds up no one else.
@@ -54,11 +71,16 @@ impl Node {
     pub fn open(config: &Config) -> anyhow::Result<Self> {
         describe_metrics();
         let folder = DataDir::lock(&config.data_dir)?;
-        let (ledger, chain, record) = store::open(&folder, config.limits())?;
+        let (ledger, chain, record, reports) = store::open(&folder, config.limits())?;
         let background = rayon::ThreadPoolBuilder::new()
             .thread_name(|_| "background".into())
             .start_handler(|_| service::lower_thread_priority());
         Ok(Self {
+            is_miner: config.provider.is_none(),
+            market: Mutex::default(),
+            reports: Mutex::new(reports),
+            reported: watch::Sender::new(0),
+            changes: watch::Sender::new(chain.count()),
             tips: watch::Sender::new(tip_of(&ledger)),
             ledger: RwLock::new(ledger),
             record: RecordWriter::start(record)?,
@@ -78,7 +100,7 @@ impl Node {
         let mut ledger = self.ledger.write();
         let start = Instant::now();
         let result = action(&mut ledger);
-        ledger.take_submissions().into_iter().for_each(|submission| self.record.append(submission));
+        ledger.take_submissions().into_iter().for_each(|submission| self.record.append(submission.into()));
         drop(ledger);
         histogram!("ledger_lock_held_seconds").record(start.elapsed());
         result
@@ -149,11 +171,54 @@ impl Node {
         self.record.sync();
     }
 
-    pub fn submissions(
-        &self,
-        from: u64,
-    ) -> impl Iterator<Item = anyhow::Result<crate::sim::Submission>> + use<> {
+    pub fn submissions(&self, from: u64) -> Rows {
         self.record.rows(from)
+    }
+
+    /// How many verdicts are in the record, as that grows.
+    pub fn recorded(&self) -> watch::Receiver<u64> {
+        self.record.count.clone()
+    }
+
+    /// How many there are once all so far are in it.
+    pub async fn count_recorded(&self) -> u64 {
+        self.record.written().await;
+        *self.record.count.borrow()
+    }
+
+    /// Records another node's verdicts, as [`Reports::take`] says.
+    pub async fn take_report(
+        &self,
+        node: &str,
+        from: u64,
+        rows: Vec<(Arc<Tx>, crate::sim::Submission)>,
+    ) -> u64 {
+        let count = self.reports.lock().take(node, from, rows, |verdict| self.record.append(verdict));
+        self.record.written().await;
+        count
+    }
+
+    /// Takes a peer's transactions, which come parents first. Between two of them, submissions get the lock.
+    pub fn take_relayed(&self, txs: &[Arc<Tx>], now_us: u64) {
+        let mut underpaying = Vec::new();
+        for tx in txs {
+            self.with(|ledger| ledger.take_relayed(tx, &mut underpaying, now_us));
+        }
+    }
+
+    pub fn market(&self) -> Market {
+        *self.market.lock()
+    }
+
+    pub fn set_market(&self, market: Market) {
+        let (mut known, rate) =
+            (self.market.lock(), |sat_per_vbyte: f64| Rate((sat_per_vbyte * 1e3).round() as u64));
+        if std::mem::replace(&mut *known, market) != market {
+            self.with(|ledger| {
+                ledger.set_fee_market(FeeMarket { rate: rate(market.sat_per_vbyte), share: market.share });
+                ledger.set_mempool_floor(rate(market.floor));
+            });
+        }
     }
 
     pub fn size_on_disk(&self) -> u64 {
@@ -192,6 +257,7 @@ impl Writer<'_> {
                 (tip_of(ledger), ledger.mempool().count())
             });
             self.node.tips.send_replace(tip);
+            self.node.changes.send_replace(self.file.count());
             gauge!("ledger_height").set(tip.1);
             gauge!("ledger_mempool_transactions").set(waiting as f64);
         });
@@ -201,8 +267,23 @@ impl Writer<'_> {
         block_in_place(|| {
             let dropped = Vec::from_iter(self.node.with(|ledger| ledger.evict(txids)));
             self.file.note_evicted(dropped.clone()).expect("the chain must be writable");
+            self.node.changes.send_replace(self.file.count());
             dropped
         })
+    }
+
+    /// The changes from index `from` on, as the file has them. They can be read after this right is given up.
+    pub fn changes(&self, from: usize) -> impl Iterator<Item = anyhow::Result<Vec<u8>>> + use<> {
+        self.file.frames(from)
+    }
+
+    /// Makes the miner's next change.
+    pub fn repeat(&mut self, frame: &[u8]) -> anyhow::Result<()> {
+        match block_in_place(|| Step::decode(frame, self.node.tip()))? {
+            Step::Change(change) => self.commit(&change),
+            Step::Evict(txids) => drop(self.evict(Some(&txids))),
+        }
+        Ok(())
     }
 }
 
@@ -214,6 +295,8 @@ fn describe_metrics() {
     describe_gauge!("ledger_height", "The height of the best chain.");
     describe_gauge!("ledger_mempool_transactions", "Transactions that the last block left waiting.");
     describe_counter!("ledger_submissions_total", "Verdicts on submitted transactions.");
+    describe_counter!("ledger_requests_refused_total", "Requests that found a provider's node's queue full.");
+    describe_histogram!("ledger_queue_seconds", "How long a request waited there for a thread.");
     describe_histogram!("ledger_lock_held_seconds", "How long each writer kept the ledger's lock.");
     describe_histogram!(
         "ledger_record_write_seconds",

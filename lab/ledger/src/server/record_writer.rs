@@ -7,15 +7,15 @@ use std::time::Instant;
 
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::model::Submission;
-use crate::store::{Record, Syncer};
+use crate::store::{Record, Rows, Syncer, Verdict};
 
 const WRITABLE: &str = "the record must be writable";
 
 enum Order {
-    Append(Submission),
+    Append(Verdict),
     Repeat(Submission),
     /// Is answered once all earlier rows are written.
     Confirm(oneshot::Sender<()>),
@@ -26,6 +26,8 @@ enum Order {
 pub struct RecordWriter {
     record: Arc<Mutex<Record>>,
     syncer: Syncer,
+    /// How many rows are written.
+    pub count: watch::Receiver<u64>,
     /// Each caller waits for its own rows, which bounds this.
     orders: mpsc::Sender<Order>,
     thread: Option<JoinHandle<()>>,
@@ -33,16 +35,18 @@ pub struct RecordWriter {
 
 impl RecordWriter {
     pub fn start(record: Record) -> std::io::Result<Self> {
+        let (counter, count) = watch::channel(record.count());
         let (syncer, record, (orders, queue)) =
             (record.syncer(), Arc::new(Mutex::new(record)), mpsc::channel());
         let shared = Arc::clone(&record);
-        let thread = thread::Builder::new().name("record".into()).spawn(move || write(&shared, queue))?;
-        Ok(Self { record, syncer, orders, thread: Some(thread) })
+        let thread =
+            thread::Builder::new().name("record".into()).spawn(move || write(&shared, queue, &counter))?;
+        Ok(Self { record, syncer, count, orders, thread: Some(thread) })
     }
 
     /// Call it under the ledger's lock, so that verdicts reach the file in the order in which they were made.
-    pub fn append(&self, submission: Submission) {
-        self.orders.send(Order::Append(submission)).expect(WRITABLE);
+    pub fn append(&self, verdict: Verdict) {
+        self.orders.send(Order::Append(verdict)).expect(WRITABLE);
     }
 
     /// The same under the shared lock. A repeat that another has overtaken there gets that one's time.
@@ -64,7 +68,7 @@ impl RecordWriter {
     }
 
     /// Blocks until all verdicts so far are among them.
-    pub fn rows(&self, from: u64) -> impl Iterator<Item = anyhow::Result<crate::sim::Submission>> + use<> {
+    pub fn rows(&self, from: u64) -> Rows {
         self.confirmation().blocking_recv().expect(WRITABLE);
         self.record.lock().rows(from)
     }
@@ -82,21 +86,24 @@ impl Drop for RecordWriter {
     }
 }
 
-fn write(record: &Mutex<Record>, orders: mpsc::Receiver<Order>) {
+fn write(record: &Mutex<Record>, orders: mpsc::Receiver<Order>, count: &watch::Sender<u64>) {
     let mut last_us = 0;
     for order in orders {
-        let submission = match order {
-            Order::Append(submission) => submission,
-            Order::Repeat(repeat) => Submission { unix_us: repeat.unix_us.max(last_us), ..repeat },
+        let verdict = match order {
+            Order::Append(verdict) => verdict,
+            Order::Repeat(repeat) => Submission { unix_us: repeat.unix_us.max(last_us), ..repeat }.into(),
             Order::Confirm(sender) => {
                 let _may_have_left = sender.send(());
                 continue;
             }
             Order::Stop => return,
         };
-        last_us = submission.unix_us;
-        let verdict = if submission.verdict.is_ok() { "accepted" } else { "rejected" };
-        counter!("ledger_submissions_total", "verdict" => verdict).increment(1);
-        record.lock().append(submission).expect(WRITABLE);
+        if verdict.origin.is_none() {
+            last_us = verdict.unix_us;
+        }
+        let word = if verdict.reason.is_none() { "accepted" } else { "rejected" };
+        counter!("ledger_submissions_total", "verdict" => word).increment(1);
+        record.lock().append(verdict).expect(WRITABLE);
+        count.send_modify(|count| *count += 1);
     }
 }

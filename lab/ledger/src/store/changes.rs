@@ -26,7 +26,34 @@ enum Stored {
     Evict(Vec<Txid>),
 }
 
-pub struct ChainFile(Frames);
+/// What one frame holds.
+pub enum Step {
+    Change(Change),
+    Evict(Vec<Txid>),
+}
+
+impl Step {
+    /// Reads the frame that follows those that made this `tip`.
+    pub fn decode(payload: &[u8], (tip, height): (BlockHash, u32)) -> anyhow::Result<Self> {
+        Ok(Self::Change(match postcard::from_bytes(payload)? {
+            Stored::Extend { header, transactions, fillers } => {
+                let transactions =
+                    transactions.iter().map(|tx| Tx::decode_verified(tx)).collect::<Result<_, _>>()?;
+                let block = Block::new(deserialize(&header)?, height + 1, transactions, fillers);
+                ensure!(block.header.prev_blockhash == tip, "a block is out of place");
+                Change::Extend(block)
+            }
+            Stored::Invalidate(hash) => Change::Invalidate(hash),
+            Stored::Reconsider(hash) => Change::Reconsider(hash),
+            Stored::Evict(txids) => return Ok(Self::Evict(txids)),
+        }))
+    }
+}
+
+pub struct ChainFile {
+    frames: Frames,
+    offsets: Vec<u64>,
+}
 
 impl ChainFile {
     /// Replays the file into an empty `ledger`, and notes every transaction that was ever evicted.
@@ -35,26 +62,27 @@ impl ChainFile {
         ledger: &mut Ledger,
         evicted: &mut HashSet<Txid>,
     ) -> anyhow::Result<Self> {
-        let frames = Frames::open(path, Torn::LastFrame, |_, payload| {
-            match postcard::from_bytes(payload)? {
-                Stored::Extend { header, transactions, fillers } => {
-                    let transactions =
-                        transactions.iter().map(|tx| Tx::decode_verified(tx)).collect::<Result<_, _>>()?;
-                    let block =
-                        Block::new(deserialize(&header)?, ledger.chain().height() + 1, transactions, fillers);
-                    ensure!(
-                        block.header.prev_blockhash == ledger.chain().tip().hash(),
-                        "a block is out of place"
-                    );
-                    ledger.replay(&Change::Extend(block));
-                }
-                Stored::Invalidate(hash) => ledger.replay(&Change::Invalidate(hash)),
-                Stored::Reconsider(hash) => ledger.replay(&Change::Reconsider(hash)),
-                Stored::Evict(txids) => evicted.extend(txids),
+        let mut offsets = Vec::new();
+        let frames = Frames::open(path, Torn::LastFrame, |offset, payload| {
+            match Step::decode(payload, (ledger.chain().tip().hash(), ledger.chain().height()))? {
+                Step::Change(change) => ledger.replay(&change),
+                Step::Evict(txids) => evicted.extend(txids),
             }
+            offsets.push(offset);
             Ok(())
         })?;
-        Ok(Self(frames))
+        Ok(Self { frames, offsets })
+    }
+
+    /// How many frames it has.
+    pub fn count(&self) -> usize {
+        self.offsets.len()
+    }
+
+    /// The frames from index `from` to the present end. Reading them holds up no writer.
+    pub fn frames(&self, from: usize) -> impl Iterator<Item = anyhow::Result<Vec<u8>>> + use<> {
+        let (reader, offsets) = (self.frames.reader(), self.offsets.get(from..).unwrap_or_default().to_vec());
+        offsets.into_iter().map(move |offset| Ok(reader.frame(offset)?.0))
     }
 
     /// Durable once this returns.
@@ -76,7 +104,7 @@ impl ChainFile {
     }
 
     fn write(&mut self, stored: &Stored) -> anyhow::Result<()> {
-        self.0.append(&postcard::to_stdvec(stored)?)?;
-        Ok(self.0.syncer().sync()?)
+        self.offsets.push(self.frames.append(&postcard::to_stdvec(stored)?)?);
+        Ok(self.frames.syncer().sync()?)
     }
 }

@@ -10,35 +10,43 @@
 mod changes;
 mod frames;
 mod record;
+mod reports;
 
 use std::collections::HashSet;
 
 use anyhow::Context;
 use service::DataDir;
 
-pub use changes::ChainFile;
+pub use changes::{ChainFile, Step};
 pub use frames::Syncer;
-pub use record::Record;
+pub use record::{Record, Rows, Verdict};
+pub use reports::Reports;
 
 use crate::model::{Ledger, Limits, Tx, faucet};
 
 /// Rebuilds the ledger from its folder.
-pub fn open(folder: &DataDir, limits: Limits) -> anyhow::Result<(Ledger, ChainFile, Record)> {
+pub fn open(folder: &DataDir, limits: Limits) -> anyhow::Result<(Ledger, ChainFile, Record, Reports)> {
     let cannot_read = |name| format!("cannot read {}", folder.join(name).display());
     let mut ledger = Ledger::new(limits);
     let mut evicted = HashSet::new();
     let chain =
         ChainFile::open(&folder.join("chain"), &mut ledger, &mut evicted).context(cannot_read("chain"))?;
+    let mut reports = Reports::default();
     let record = Record::open(&folder.join("record"), |row, bytes| {
+        reports.replay(row);
         let was_waiting = row.reason.is_none() && ledger.chain().height_of(row.txid).is_none();
-        if row.user == faucet::USER && was_waiting && !evicted.contains(&row.txid) {
+        if let Some(bytes) = bytes
+            && row.user == faucet::USER
+            && was_waiting
+            && !evicted.contains(&row.txid)
+        {
             ledger.restore(Tx::decode(bytes)?, row.unix_us);
         }
         Ok(())
     })
     .context(cannot_read("record"))?;
     service::sync_folder(folder.path())?;
-    Ok((ledger, chain, record))
+    Ok((ledger, chain, record, reports))
 }
 
 /// How much of the disk the chain takes.

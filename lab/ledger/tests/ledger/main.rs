@@ -5,6 +5,7 @@
 mod conformance;
 mod mining;
 mod packages;
+mod providers;
 mod random_walk;
 mod reorganisations;
 mod replacement;

@@ -2,11 +2,11 @@
 
 use chain::Client;
 use ledger::sim::Sim;
-use ledger::{Config, Server};
+use ledger::{Config, ProviderNode, Server};
 
 pub struct Served {
     pub config: Config,
-    _server: Server,
+    server: Option<Server>,
     _ports: service::Ports,
     _folder: tempfile::TempDir,
 }
@@ -14,10 +14,23 @@ pub struct Served {
 impl Served {
     /// Mines only on request.
     pub fn start() -> Self {
+        Self::down(None).up()
+    }
+
+    /// The miner, or a provider's node, that is yet to start.
+    pub fn down(provider: Option<ProviderNode>) -> Self {
         let (ports, folder) = (service::free_ports(1).unwrap(), tempfile::tempdir().unwrap());
-        let config =
-            Config { block_interval_ms: 0, ..Config::new(ports.address(0), "password", folder.path()) };
-        Self { _server: Server::start(&config).unwrap(), config, _ports: ports, _folder: folder }
+        let config = Config {
+            block_interval_ms: 0,
+            provider,
+            ..Config::new(ports.address(0), "password", folder.path())
+        };
+        Self { server: None, config, _ports: ports, _folder: folder }
+    }
+
+    pub fn up(mut self) -> Self {
+        self.server = Some(Server::start(&self.config).unwrap());
+        self
     }
 
     pub fn sim(&self) -> Sim {

@@ -63,6 +63,8 @@ impl World {
                 user: it.user,
                 transaction,
                 accepted,
+                node: None,
+                error_us: 0,
             });
         }
     }

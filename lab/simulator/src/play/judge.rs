@@ -139,6 +139,8 @@ impl World {
             user: "overheard".into(),
             transaction,
             accepted: false,
+            node: None,
+            error_us: 0,
         });
     }
 

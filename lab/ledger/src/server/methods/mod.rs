@@ -3,6 +3,7 @@
 mod blocks;
 mod mempool;
 mod mining;
+pub mod peers;
 mod sim;
 mod submit;
 
@@ -10,12 +11,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use chain::{RpcError, code};
+use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::body::Shares;
 use super::node::Node;
 use super::params::{Params, error};
+use super::workers::Worker;
 use crate::model::Change;
 
 pub const SHORT_ANSWER_BYTES: usize = 1_024;
@@ -26,8 +29,25 @@ type Answer = Result<Value, RpcError>;
 pub struct Caller {
     pub node: Arc<Node>,
     pub user: String,
+    /// Its thread, at a provider's node.
+    pub worker: Mutex<Option<Worker>>,
     /// The request's memory stays counted for as long as anything works on it.
     pub _shares: Shares,
+}
+
+impl Caller {
+    /// A provider's node stands for the nodes of all its members, whose long polls would take every thread.
+    fn free_thread(&self) {
+        self.worker.lock().take();
+    }
+
+    /// Takes the time of a submission.
+    async fn linger(&self) {
+        let time = self.worker.lock().as_ref().map(|worker| worker.submission);
+        if let Some(time) = time.filter(|time| !time.is_zero()) {
+            tokio::time::sleep(time).await;
+        }
+    }
 }
 
 /// Returns the result as JSON.
@@ -35,6 +55,13 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
     let node = &*caller.node;
     let takes = |names| Params::new(json, names);
     let result = match method {
+        "generatetoaddress" | "generateblock" | "invalidateblock" | "reconsiderblock" | "sim_mining"
+        | "sim_fee_market" | "sim_changes" | "sim_report"
+            if !node.is_miner =>
+        {
+            Err(error(code::MISC, "This is a provider's node: ask the miner"))
+        }
+
         "getblockchaininfo" => takes(&[]).map(|_| blocks::info(node)),
         // Its miner stands for the network.
         "getnetworkinfo" => {
@@ -45,7 +72,10 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
         "getblockhash" => blocks::hash_at(node, takes(&["height"])?),
         "getblockheader" => blocks::header(node, takes(&["blockhash", "verbose"])?),
         "getblock" => return blocks::block(node, takes(&["blockhash", "verbosity"])?).await,
-        "waitfornewblock" => blocks::wait(node, takes(&["timeout", "current_tip"])?).await,
+        "waitfornewblock" => {
+            caller.free_thread();
+            blocks::wait(node, takes(&["timeout", "current_tip"])?).await
+        }
         "gettxout" => blocks::coin(node, takes(&["txid", "n", "include_mempool"])?),
 
         "sendrawtransaction" => {
@@ -69,7 +99,17 @@ pub async fn call(caller: &Arc<Caller>, method: &str, json: Option<&RawValue>) -
         "sim_mining" => sim::mining(node, takes(&["interval_ms"])?).await,
         "sim_evict" => sim::evict(node, takes(&["txids"])?).await,
         "sim_fee_market" => sim::fee_market(node, takes(&["sat_per_vbyte", "share", "floor"])?),
-        "sim_submissions" => return sim::submissions(node, takes(&["from", "limit"])?).await,
+        "sim_submissions" => return sim::submissions(node, takes(&["from", "limit", "brief"])?).await,
+        "sim_clock" => takes(&[]).map(|_| service::now_us().into()),
+
+        "sim_changes" => peers::changes(node, takes(&["from"])?).await,
+        "sim_inventory" => peers::inventory(node, takes(&["waited_ms"])?),
+        "sim_relay" => peers::relay(node, takes(&["transactions"])?),
+        "sim_report" => peers::report(caller, takes(&["from", "rows"])?).await,
+        "sim_await_report" => {
+            caller.free_thread();
+            peers::await_report(node).await
+        }
 
         _ => Err(error(code::METHOD_NOT_FOUND, "Method not found")),
     };

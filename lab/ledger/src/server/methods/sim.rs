@@ -9,14 +9,15 @@ use tokio::sync::Semaphore;
 use tokio::task::block_in_place;
 
 use super::{Answer, charge, mining::script_of};
-use crate::model::{FeeMarket, Guards, Rate, faucet};
-use crate::server::node::Node;
+use crate::model::{Guards, faucet};
+use crate::server::node::{Market, Node};
 use crate::server::params::{AtMost, Params, error};
 
 const MAX_ITEMS: usize = 100_000;
 const MAX_SAT_PER_VBYTE: f64 = 1e6;
-/// A page of the record ends with the row that takes it past this.
-const MAX_PAGE_BYTES: usize = 128 << 20;
+/// Of transactions in a page of the record. Hex doubles them.
+const MAX_PAGE_BYTES: usize = 64 << 20;
+const MAX_PAGE_ROWS: usize = 100_000;
 
 /// A page counts against the budget only once it is whole, so few are built at a time.
 static PAGE_BUILDERS: Semaphore = Semaphore::const_new(2);
@@ -57,7 +58,12 @@ pub async fn mining(node: &Node, params: Params<'_>) -> Answer {
 
 pub async fn evict(node: &Node, params: Params<'_>) -> Answer {
     let txids = params.optional::<AtMost<Txid, MAX_ITEMS>>("txids")?;
-    Ok(json!(node.writer().await.evict(txids.as_ref().map(|txids| &txids.0[..]))))
+    let txids = txids.as_ref().map(|txids| &txids.0[..]);
+    // The chain's file is the miner's to add to, and every node repeats what that evicts.
+    if !node.is_miner {
+        return Ok(json!(node.with(|ledger| ledger.evict(txids))));
+    }
+    Ok(json!(node.writer().await.evict(txids)))
 }
 
 pub fn fee_market(node: &Node, params: Params) -> Answer {
@@ -70,28 +76,17 @@ pub fn fee_market(node: &Node, params: Params) -> Answer {
     if !(0.0..=sat_per_vbyte).contains(&floor) {
         return Err(error(code::INVALID_PARAMETER, "floor must be from 0 to sat_per_vbyte"));
     }
-    let rate = |sat_per_vbyte: f64| Rate((sat_per_vbyte * 1e3).round() as u64);
-    node.with(|ledger| {
-        ledger.set_fee_market(FeeMarket { rate: rate(sat_per_vbyte), share });
-        ledger.set_mempool_floor(rate(floor));
-    });
+    node.set_market(Market { sat_per_vbyte, share, floor });
     Ok(Value::Null)
 }
 
 pub async fn submissions(node: &Node, params: Params<'_>) -> Result<Bytes, RpcError> {
     let from = params.optional("from")?.unwrap_or(0);
-    let limit = params.optional("limit")?.unwrap_or(usize::MAX);
+    let limit = params.optional("limit")?.unwrap_or(usize::MAX).min(MAX_PAGE_ROWS);
+    let brief = params.optional("brief")?.unwrap_or(false);
     let _builder = PAGE_BUILDERS.acquire().await;
     let page = block_in_place(|| {
-        let mut page = vec![b'['];
-        for row in node.submissions(from).take(limit) {
-            page.extend((page.len() > 1).then_some(b','));
-            serde_json::to_writer(&mut page, &row?)?;
-            if page.len() > MAX_PAGE_BYTES {
-                break;
-            }
-        }
-        page.push(b']');
+        let mut page = serde_json::to_vec(&node.submissions(from).page(limit, MAX_PAGE_BYTES, brief)?)?;
         page.shrink_to_fit();
         anyhow::Ok(page)
     });

@@ -23,6 +23,7 @@ pub async fn send(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
     let tx = decode(&params.required::<String>("hexstring")?)?;
     let (guards, caller) = (guards(&params)?, caller.clone());
     uncancellable(async move {
+        caller.linger().await;
         let txs = [tx];
         let (node, user) = (&caller.node, &caller.user);
         if !node.accept_repeat(user, &txs[0]).await {
@@ -37,6 +38,7 @@ pub async fn package(caller: &Arc<Caller>, params: Params<'_>) -> Answer {
     let txs = decode_package(&params, "package")?;
     let (guards, caller) = (guards(&params)?, caller.clone());
     uncancellable(async move {
+        caller.linger().await;
         let judged = caller.node.judge(&txs, |ledger, now_us| {
             let (message, verdicts, replaced) =
                 match ledger.submit_package(&caller.user, &txs, guards, now_us) {
