@@ -162,6 +162,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 66 | [Rare failures of the log](66-rare-failures-of-the-log.md) | Random pauses of single threads found a deadlock that plain repeats had missed. | Yes |
 | 67 | [Rare failures of whole federations](67-rare-failures-of-whole-federations.md) | Timing every wait found a fault that no plain run had shown. | Yes |
 | 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. | Yes |
+| 125 | [A ledger node at each provider](125-a-ledger-node-at-each-provider.md) | Each has its own mempool, and Core's threads, queue and relay. Only the way to the miner has no delay. | Yes |
+| 126 | [One record from six clocks](126-one-record-from-six-clocks.md) | Times cross machines by round trips, with a bound, and the checker demands proof of the payouts' order. | Yes |
 
 ## The project
 
