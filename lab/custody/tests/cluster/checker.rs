@@ -408,10 +408,10 @@ async fn record_parts_and_a_rise() -> Result<History> {
             SignedRequest::new(state.id(), &depositors.secret(0), &to, amount, Some(Amount::ONE_BTC));
         assert!(matches!(recorder.withdraw(&request).await, Answer::Accepted(_)));
     };
+    let balance = |state: &federation::State| state.accounts().balance(&depositors.account(1));
+    let opening = balance(&recorder.state());
     recorder.deposit(depositors.account(1), Amount::ONE_BTC).await?;
-    recorder
-        .wait_for("the deposit", |state| state.accounts().balance(&depositors.account(1)).is_some())
-        .await?;
+    recorder.wait_for("the deposit", |state| balance(state) > opening).await?;
     devnet.vote(Action::Disburse { account: depositors.account(0), amount: Amount::ONE_BTC }).await?;
     withdraw(Amount::from_sat(100_000)).await;
     withdraw(Amount::from_int_btc(100)).await;
