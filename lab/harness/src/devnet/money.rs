@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use client::api::AccountName;
 use federation::{Amount, Digest, Key};
 use operator::table;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, LogNormal};
 
 use super::{Options, Usage, addresses::are_deposits};
@@ -26,13 +28,14 @@ impl Money {
     pub(super) fn of(options: &Options) -> Result<Self> {
         let listed = options.balances_file.as_deref().map(read_balances).transpose()?;
         let owed = total(listed.iter().flatten().map(|(_, balance)| *balance))?;
+        let rng = &mut ChaCha8Rng::seed_from_u64(options.money_seed.unwrap_or_else(rand::random));
         let coins = match &options.coins_file {
             Some(file) => read_coins(file)?,
-            None => generate_coins(options.coins, owed),
+            None => generate_coins(options.coins, owed, rng),
         };
         let vault = total(coins.iter().copied())?;
         let count = if listed.is_none() && vault > Amount::ZERO { options.depositors } else { 0 };
-        let depositors = Depositors { seed: Digest(rand::random()), count };
+        let depositors = Depositors { seed: Digest(rng.r#gen()), count };
         ensure!(
             options.addresses == 0 || count > 0,
             Usage("--addresses needs coins and generated depositors".into())
@@ -45,29 +48,29 @@ impl Money {
             .checked_sub(deposited)
             .unwrap_or_default()
             .max((vault - deposited) / 200 * share);
-        let balances = listed.unwrap_or_else(|| generate_balances(&depositors, owed));
+        let balances = listed.unwrap_or_else(|| generate_balances(&depositors, owed, rng));
         Ok(Self { coins, balances, depositors })
     }
 }
 
-fn generate_coins(count: u64, owed: Amount) -> Vec<Amount> {
+fn generate_coins(count: u64, owed: Amount, rng: &mut impl Rng) -> Vec<Amount> {
     let vault = (MEAN_COIN * count).max(MIN_VAULT).max(owed + owed / 9).min(Amount::MAX_MONEY);
-    let shares = share_out(vault - MIN_COIN * count, count, 2.0);
+    let shares = share_out(vault - MIN_COIN * count, count, 2.0, rng);
     shares.into_iter().map(|share| share + MIN_COIN).collect()
 }
 
 /// The busy accounts hold half of the money, so that a long run does not drain them.
-fn generate_balances(depositors: &Depositors, owed: Amount) -> Vec<(Key, Amount)> {
+fn generate_balances(depositors: &Depositors, owed: Amount, rng: &mut impl Rng) -> Vec<(Key, Amount)> {
     let busy = BUSY_ACCOUNTS.min(depositors.count);
-    let balances = share_out(owed / 2, busy, 0.0).into_iter();
-    let balances = balances.chain(share_out(owed / 2, depositors.count - busy, 1.5));
+    let balances = share_out(owed / 2, busy, 0.0, rng).into_iter();
+    let balances = balances.chain(share_out(owed / 2, depositors.count - busy, 1.5, rng));
     depositors.accounts().into_iter().zip(balances).collect()
 }
 
 /// Cuts `whole` into log-normal shares, rounded down.
-fn share_out(whole: Amount, count: u64, sigma: f64) -> Vec<Amount> {
+fn share_out(whole: Amount, count: u64, sigma: f64, rng: &mut impl Rng) -> Vec<Amount> {
     let spread = LogNormal::new(0.0, sigma).expect("sigma is not negative");
-    let weights: Vec<f64> = spread.sample_iter(rand::thread_rng()).take(count as usize).collect();
+    let weights: Vec<f64> = spread.sample_iter(rng).take(count as usize).collect();
     let unit = whole.to_sat() as f64 / weights.iter().sum::<f64>();
     weights.iter().map(|weight| Amount::from_sat((weight * unit) as u64)).collect()
 }

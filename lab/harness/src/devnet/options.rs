@@ -62,6 +62,9 @@ pub struct Options {
     /// The reserve's share of the coins, if the depositors are generated.
     #[arg(long, value_name = "PERCENT", default_value_t = 10, conflicts_with = "balances_file", value_parser = value_parser!(u64).range(1..=99))]
     pub reserve_percent: u64,
+    /// Fixes the generated coins and depositors, so that each host can make them for itself [default: new ones].
+    #[arg(long, value_name = "N")]
+    pub money_seed: Option<u64>,
     /// The coins, one amount a line, instead of generated ones.
     #[arg(long, value_name = "FILE", conflicts_with = "coins")]
     pub coins_file: Option<PathBuf>,
