@@ -58,6 +58,45 @@ async fn a_steady_run_on_an_attached_devnet_whose_depositors_have_no_balances() 
     Ok(())
 }
 
+/// A stamp that a change has lost or moved leaves time unexplained, and fails this.
+#[test]
+fn the_nodes_own_stamps_explain_the_waits() -> Result<()> {
+    let size = "--signers 4 --replace 1 --coins 300 --depositors 100 --set confirmation_depth=1 --set grace_blocks=2 --set pool_coins=200";
+    let (file, plan) =
+        (tempfile::NamedTempFile::new()?, format!("bench handover {size} --warm-up 0 --timings"));
+    run(Command::new(CUSTODY).args(plan.split(' ')).arg(file.path()), 0);
+    let table = std::fs::read_to_string(file.path())?;
+    let figures = |row: &str| {
+        let cells = table.lines().find_map(|line| line.strip_prefix(&format!("| {row} | ")));
+        let cells = cells.unwrap_or_else(|| panic!("{row} is missing from {table}")).split('|');
+        Vec::from_iter(cells.filter_map(|cell| cell.trim().parse::<f64>().ok()))
+    };
+    assert!(table.contains("All nodes read one clock. No stamp was dropped."), "{table}");
+    for group in 0..2 {
+        let (stages, wait) = (figures("**all stages**")[group], figures("**the measured wait**")[group]);
+        // The last stage ends when a signer hears of what the ledger did earlier, which on a busy host can be any time.
+        assert!(
+            stages >= 0.95 * wait && stages - figures("Bitcoin's node takes it")[group] <= 1.05 * wait,
+            "{table}"
+        );
+    }
+    for (phase, least) in [
+        ("posted its dealing", 3.0),
+        ("posted its verdict", 3.0),
+        ("proved its share", 3.0),
+        ("the same for all coins", 200.0),
+    ] {
+        let [count, half, most, last, _] = figures(phase)[..] else { panic!("{table}") };
+        assert!(count >= least && 0.0 <= half && half <= most && most <= last, "{table}");
+    }
+    assert!(
+        table.contains("| the node computed, in processors |")
+            && table.contains("| answering for sweeps | s"),
+        "{table}"
+    );
+    Ok(())
+}
+
 #[test]
 fn a_handover_with_an_absent_member_and_one_with_too_many() {
     let size = "--signers 4 --replace 1 --coins 100 --depositors 100 --set block_interval_ms=250 --set pool_coins=50";
