@@ -18,7 +18,7 @@ The recorder sorts by time, and the miner sees to it that no node's times ever f
 - earlier by that same node, which needs no clock, or
 - by any node, earlier by more than both rows' errors.
 
-Without either, P4 counts as broken, in other words than a sure inversion has. So no inversion is missed while the bounds hold. With one clock the rule is the old one.
+Without either, P4 counts as broken. That is `check/clocks.rs`, beside the unchanged check of the record's order. So no inversion is missed while the bounds hold. With one clock the rule is the old one.
 
 It could only invent one if a node took a payout without having been given the one before, and within the errors of that one's first acceptance. A payout is signed only after nodes have taken the one before. So between the two lie a message to another provider, which takes at least 35 ms, and the submission's 10 ms. That is far more than errors of a few milliseconds. A miner 100 ms from the nodes would make the bounds too wide, and the run would then fail and say that the clocks cannot tell.
 

@@ -6,6 +6,7 @@
 mod amendments;
 pub(crate) mod books;
 mod brake;
+mod clocks;
 mod coins;
 mod deposits;
 mod disbursements;
@@ -85,6 +86,7 @@ pub fn check(history: &History) -> Vec<Violation> {
             Promise::P4,
             [
                 withdrawals::check(history, &ledger),
+                clocks::check(history, &ledger),
                 form::check(history, &ledger),
                 books::check(history),
                 books::check_floor(history, &terms),

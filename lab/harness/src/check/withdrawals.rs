@@ -189,7 +189,7 @@ fn check_payments(history: &History, ledger: &Ledger, accepted: &Accepted, found
     }
 
     // The parts of one withdrawal share a turn, and so may be taken in any order.
-    let (mut latest, mut previous, mut skipped) = (None, &[][..], None);
+    let (mut latest, mut skipped) = (None, None);
     for (index, (Paid { parts, .. }, (_, accepted_us))) in paid.iter().zip(accepted).enumerate() {
         let sequence = Sequence(index as u64);
         if passed.contains(&sequence) {
@@ -205,10 +205,7 @@ fn check_payments(history: &History, ledger: &Ledger, accepted: &Accepted, found
             }
             if latest.replace(last) > Some(first) {
                 found.push(format!("the ledger took withdrawal {sequence} ahead of the one before it"));
-            } else if !is_surely_in_order(history, previous, parts) {
-                found.push(format!("the ledger may have taken withdrawal {sequence} ahead of the one before it, for all its nodes' clocks tell"));
             }
-            previous = parts;
             let waited_ms = taken_us.saturating_sub(*accepted_us) / 1_000;
             if history.max_wait_ms.is_some_and(|limit| waited_ms > limit) {
                 found.push(format!("withdrawal {sequence} waited {waited_ms} ms for the ledger"));
@@ -221,15 +218,6 @@ fn check_payments(history: &History, ledger: &Ledger, accepted: &Accepted, found
             }
         }
     }
-}
-
-/// The times of different machines are estimates, so an order that rests on less than their errors is not taken on trust.
-fn is_surely_in_order(history: &History, earlier: &[(&Seen, usize)], later: &[(&Seen, usize)]) -> bool {
-    earlier.iter().filter(|(first, _)| first.taken.is_some()).all(|(first, _)| {
-        later.iter().all(|(second, _)| {
-            first.txid == second.txid || first.is_surely_before(second, &history.submissions)
-        })
-    })
 }
 
 /// The signed outputs that pay one withdrawal, and their sum.
