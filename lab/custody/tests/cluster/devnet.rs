@@ -369,3 +369,20 @@ fn two_releases_do_not_hand_over_to_each_other_for_ever() -> Result<()> {
     assert!(String::from_utf8(audit.stderr)?.contains("keep handing over to each other"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn more_coins_than_the_mempool_holds_are_all_paid_in() -> Result<()> {
+    let options = Options { coins: 14_000, ..Options::quick() }.with("mempool_bytes", 1_000_000);
+    let devnet = Devnet::scratch(CUSTODY, &options)?;
+    devnet.start("ledger").await?;
+    devnet.await_ready("ledger").await?;
+    devnet.ledger().mining(0).await?;
+    devnet.up().await?;
+    let state = devnet.federation().current_state().await?;
+    let coins = fs::read_to_string(devnet.dir().join("coins.txt"))?;
+    let paid: u64 = coins.lines().map(|line| line.parse::<u64>().unwrap()).sum();
+    // The planner has split and merged some, for a fee.
+    let held = state.books().coins[&Epoch(0)].total().to_sat();
+    assert!((paid - paid / 10_000..=paid).contains(&held), "{held} of {paid}");
+    Ok(())
+}

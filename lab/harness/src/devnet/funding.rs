@@ -15,6 +15,7 @@ use bitcoin::{
 use federation::{Amount, Epoch, Height, Key, Position, State, settlement::Memo, transaction::DUST};
 use follower::{Follower, Update};
 use futures::future::join_all;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{Devnet, Node, Role, addresses::are_deposits, follow, layout::COINS, money};
@@ -27,6 +28,8 @@ const FUNDED: &str = "funded";
 pub(super) const SPONSOR_COINS: NonZero<u16> = NonZero::new(200).expect("it is not zero");
 const SPONSOR_COIN: Amount = Amount::from_sat(50_000_000);
 const OUTPUT_VBYTES: u64 = 43;
+/// A waiting transaction takes twice its bytes, and the planner's splits need room too. By default that is 870,000 coins.
+const MEMPOOL_PER_INSTALMENT: u64 = 8;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(20);
 const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
@@ -57,9 +60,7 @@ impl Devnet {
             timeout(FOUNDERS_PATIENCE, follow::until(&mut follower, "more founders", all_ready)).await;
         let key = state.active().context("no key is active")?.group_key;
         self.open_addresses(&state).await?;
-        for transaction in self.funding_transactions(&coins, key).await? {
-            self.submit(&transaction).await?;
-        }
+        self.pay_in(&self.funding_transactions(&coins, key).await?, &mut follower).await?;
         let position = self.settle_pool(&mut follower).await?;
         join_all(self.with_role(Role::Gateway).map(|gateway| await_position(gateway, position))).await;
         Ok(service::write_atomically(self.dir.join(FUNDED), "")?)
@@ -92,6 +93,24 @@ impl Devnet {
         }
         service::write_atomically(file, serialize(&transactions))?;
         Ok(transactions)
+    }
+
+    /// Millions of coins would overflow the mempool, and outlast our patience. So each instalment settles before the next.
+    async fn pay_in(&self, transactions: &[Transaction], follower: &mut Follower) -> Result<()> {
+        let info: Value = self.ledger.client().call("getmempoolinfo", json!([])).await?;
+        let most = info["maxmempool"].as_u64().context("the mempool has no limit")? / MEMPOOL_PER_INSTALMENT;
+        let mut bytes = 0;
+        for transaction in transactions {
+            if bytes > most {
+                let height = self.bury_mempool().await?;
+                follow::until(follower, "an instalment to settle", |it| it.state.settled_height() >= height)
+                    .await?;
+                bytes = 0;
+            }
+            self.submit(transaction).await?;
+            bytes += transaction.total_size() as u64;
+        }
+        Ok(())
     }
 
     /// A coins file may list dust, which only a miner can let in.
