@@ -79,8 +79,9 @@ Each numbered file records one decision: the problem, the options with their fig
 | 57 | [The plain restart](57-the-plain-restart.md) | A starting replica asks the members how far the log went, and waits for the last replica only if their folders and its own are empty or copies. | The poll does. Entry 98 replaces the rest |
 | 98 | [Silence is no answer](98-silence-is-no-answer.md) | Unless enough members have caught up, a starting replica waits for every node that its operator has not waived. | Yes |
 | 110 | [A replica speaks for its whole disk](110-a-replica-speaks-for-its-whole-disk.md) | It tells no head before its log has what its engine's files prove final, and its follower takes that log's side at a fork. | Yes |
-| 111 | [A later replica speaks up](111-a-later-replica-speaks-up.md) | It shows each finished segment's confirmed end to that segment's replicas, if they do not know today's. | Yes |
+| 111 | [A later replica speaks up](111-a-later-replica-speaks-up.md) | It shows each finished segment's confirmed end to that segment's replicas, if they do not know today's. | Replaced by 155 |
 | 104 | [An unsure answer](104-an-unsure-answer.md) | A stopped or rotted signer counts for a start only beside every other node. | Yes |
+| 155 | [Whoever holds blocks offers them](155-whoever-holds-offers.md) | Every holder keeps a link to every replica, and a replica that nobody vouches for listens for 2 s. | Yes |
 
 ## Disks and growth
 

@@ -12,14 +12,21 @@
 
 The first form of that test timed out once in 21 runs, and its message was not kept. By its timing it was still staging: it ended the last volume, and then waited for the holder to copy that and to vote alone in the next. **The cause was not found.** The test now ends a volume only once the holder has its blocks, and the holder stays a spare. It demands the same.
 
-**Left.** Nobody waits for a replica that no old disk has heard of. So the block is still lost if no later replica shows the old segment's end before the former ones vote. That is so if each of them:
+**Since rules 5,** signers and replicas follow one rule, and a replica listens for 2 s at every start for which no caught-up members vouch. See [entry 155](../155-whoever-holds-offers.md).
 
-- is down, paused, cut off or too slow just then, or has yet to replay its log. `mirrors.txt` does not make it a witness;
-- has pruned that segment;
-- has no block yet in which t members report that end;
-- knows that a cut ended that segment, and the old nodes lack the cut's file; or
-- keeps over 19 segments that list the former replica and not itself, and the old disk is in neither the oldest 3 nor the newest 16. It is then found only at about two segments a second.
+**What no rule can save.** If every node that a disk names has an old or empty disk too, nothing tells it from a power cut, or from a founding. It cannot wait for a node that it has never heard of, and it must go on at some time. So the block is lost if each later holder:
+
+- is down, paused, cut off or still starting for those 2 s, or has only addresses at which the restored replicas no longer listen; or
+- never had the segment that those disks are in. They can verify nothing else.
+
+**Left,** although a rule could save it. A holder also says nothing if:
+
+- it has dropped or pruned that segment. Keeping each segment's last certificate would do, at the price of dialling every former address for ever;
+- it is a replica, a later segment has begun, and no block yet shows that t members report the end;
+- it is a replica that knows that a cut ended the segment, and the old nodes lack the cut's file.
+
+Backups may also bring back a release before rules 5. That listens for 0.9 s, and a holder finds it at once only in its oldest 3 or newest 16 segments.
 
 **Expected failure.** `known_bug_641_former_replicas_wait_for_a_later_one_that_is_down`.
 
-**Cost.** A founding, and the first block after a cut, take a second longer. For as long as it keeps such a segment, a replica asks each of its replicas for a head once a second, and dials one that is gone four times a second. One that listens but does not know today's segment gets up to 21 connections a second, and counts most as malformed requests.
+**Cost.** See [bug 728](728-a-later-signer-speaks-too-late.md).

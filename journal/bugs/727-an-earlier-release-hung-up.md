@@ -8,6 +8,6 @@
 
 **Fix.** A segment of rules 3 or earlier is shown bare certificates. So bug 725 remains in such a segment.
 
-**Test.** `a_volume_of_rules_3_is_shown_bare_certificates` checks the request, and was not run without the fix. The tester's two cases then held twice each, on real processes. No tester has tried this fix.
+**Test.** `an_earlier_release_is_shown_certificates_in_the_form_that_it_knows` checks the request, and was not run without the fix. The tester's two cases then held twice each, on real processes. No tester has tried this fix.
 
 **Cost.** Nothing.

@@ -1,13 +1,13 @@
-# 728. A signer that joined after a backup can speak too late
+# 728. A signer that joined after a backup spoke too late
 
-**Status:** open.
+**Status:** fixed. What no rule can save is listed under [bug 641](641-former-replicas-began-a-rival-log.md).
 
-**Found** by the tester of the last fixes, in five runs of five, before and after them. A signer had joined, and a segment had ended. All other nodes were then killed, restored from backups of before both, and started at once. They began a rival log, and accepted withdrawals were lost. It held without the segment's end, and if they stayed down for 8 s.
+**Found** by the tester of the last fixes of rules 4, in five runs of five. A signer had joined, and a segment had ended. All other nodes were then killed, restored from backups of before both, and started at once. They began a rival log, an accepted withdrawal read 404, and a coin was signed for twice.
 
-**Cause.** By reading, a signer shows its blocks only once the log no longer seems live, and the restored replicas have voted by then. [SECURITY.md](../../SECURITY.md#one-history) exempts a block that only a later committee holds.
+**Cause.** A signer showed its blocks only once the log no longer seemed live, which takes 2 s. Restored replicas voted after 0.9 s.
 
-**Fix to try.** Let signers remind former replicas at all times, as later replicas do since [bug 641](641-former-replicas-began-a-rival-log.md). There was no time for it.
+**Fix.** Every holder keeps a link to every replica at all times, and a replica for which no caught-up members vouch listens for 2 s before it votes. See [entry 155](../155-whoever-holds-offers.md).
 
-**Tests.** None.
+**Tests.** `a_signer_that_no_old_disk_knows_of_is_heard_before_a_rival_log_begins` and `replicas_listen_for_two_seconds_if_no_member_has_caught_up`. The tester's script showed the bug in 4 runs of 4 with rules 4, and held in 5 of 5 with the fix.
 
-**Cost.** Nothing yet.
+**Cost.** Each replica sends each holder 22 unsigned bytes a second. A founding, a cut and a restart of most signers take at least 2 s.

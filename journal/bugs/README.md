@@ -276,7 +276,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |
 | 640 | [The last holder of a block can lack its certificate](640-a-voter-without-the-certificate.md) | open | Nothing yet. |
-| 641 | [Former replicas began a rival log beside a later one that had every block](641-former-replicas-began-a-rival-log.md) | partly fixed | A replica keeps a link to each former one, and keeps dialling those that are gone. |
+| 641 | [Former replicas began a rival log beside a later one that had every block](641-former-replicas-began-a-rival-log.md) | partly fixed | As for bug 728. |
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
@@ -332,7 +332,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 725 | [A certificate of a dead branch took the vote from every replica that restarted](725-a-dead-branch-took-the-vote.md) | fixed | 80 bytes for each certificate that is shown. |
 | 726 | [After a pause, a replica archived nothing for four times as long](726-a-long-try-stopped-the-archive.md) | fixed | Long tries that fail are repeated sooner. |
 | 727 | [Replicas of rules 3 hung up on the new way to show a block](727-an-earlier-release-hung-up.md) | fixed | Nothing. |
-| 728 | [A signer that joined after a backup can speak too late](728-a-later-signer-speaks-too-late.md) | open | Nothing yet. |
+| 728 | [A signer that joined after a backup spoke too late](728-a-later-signer-speaks-too-late.md) | fixed | Each holder keeps a link to each replica, and keeps dialling those that are gone. After a restart of most signers, replicas vote no sooner than 2 s after their start. |
 
 ## What the fixes cost together
 

@@ -38,7 +38,7 @@ pub use reader::{AtFork, Progress, Reader, block_at};
 pub use replica::{
     Config, Leaders, Limits, Local, OwnLog, Preset, Replica, ReplicaError, Status, Timing, Volume,
 };
-pub use resupply::{Certified, Offered};
+pub use resupply::{Certified, Holder, Holding, keep_offering};
 pub use survey::Sighting;
 pub use voter::Voter;
 pub use writer::{LINGER, Refused, Writer};

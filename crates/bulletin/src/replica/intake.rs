@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     io,
     net::IpAddr,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering},
     time::Duration,
 };
 
@@ -14,13 +14,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::node::Node;
+use super::{node::Node, shelf::Shelf};
 use crate::{
     Hash,
     certificate::Finalization,
     chain::Chain,
     lock,
-    wire::{self, Frames, MAX_RESPONSE_BYTES, Response},
+    resupply::Want,
+    wire::{self, Frames, MAX_RESPONSE_BYTES, MAX_WANTS, Response},
 };
 
 /// A holder's turn lasts this long, beside the time that the largest block needs. Progress earns no more, or a liar would drip.
@@ -47,6 +48,17 @@ impl Turns {
         };
         (place.lock_owned().await, self.line.lock().await)
     }
+}
+
+/// The volumes whose end it lacks, newest first.
+pub(super) fn wants(shelf: &Shelf) -> Vec<Want> {
+    let want = |node: &Arc<Node>| Want {
+        prefix: *node.cluster.namespace.first_chunk().expect("a namespace has 32 bytes"),
+        height: node.log.certified().map_or(0, |record| record.height()),
+        is_starting: node.left_view.load(Ordering::Acquire) == 0 && shelf.is_needed_in(node),
+    };
+    let nodes = shelf.nodes.borrow().clone();
+    nodes.iter().rev().filter(|node| !node.has_reached_the_end()).take(MAX_WANTS).map(want).collect()
 }
 
 /// Whether this certificate proves a block beyond the log's.

@@ -34,8 +34,6 @@ const VOTED_FILE: &str = "voted";
 const STANDSTILL_VIEWS: u32 = 3;
 /// The same for a new disk.
 const NEW_DISK_STANDSTILL_VIEWS: u32 = 15;
-/// A replica that [joined later](super::former) may have the volume, and needs a moment to find this one.
-const LISTEN_BEFORE_FOUNDING: Duration = Duration::from_secs(1);
 
 /// A block that a replica proved final.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,9 +94,6 @@ async fn outwait_lost_votes(node: &Node, has_voted: bool) {
             _ = join(still.clone(), pending::<()>()) => {}
         }
         survey.clone().await;
-        if !has_voted && !node.knows_of_a_block() {
-            sleep(LISTEN_BEFORE_FOUNDING).await;
-        }
         if has_voted || node.knows_of_a_block() {
             let (stood_at, latest) = (still.await, survey_quorum(node, view_timeout).await.common);
             if !is_still(node, stood_at, latest, patience).await {

@@ -5,6 +5,7 @@
 //!
 //! - In each committee, more of those members have caught up than a quorum can leave out. One of them has confirmed the last block.
 //! - Every member and every replica has just answered so, or is [waived](super::waiver). Then none of them has a block that it lacks.
+//!   Their disks may all be too old to know of a later node, so it has also listened for any that [calls](crate::resupply).
 //!
 //! An [unsure](crate::poll::MemberState::Unsure) member counts toward the threshold only in the second way. If a whole threshold is
 //! unsure, those alone may have confirmed a block, so they must be waived too.
@@ -29,6 +30,8 @@ use crate::{
 };
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
+/// Two seconds, in which a holder that runs and can reach it has called. They are counted in ticks, so a pause uses none up.
+const LISTEN_TICKS: u32 = 10;
 
 /// Resolves once the rule holds. Until then it tells the operator whom it waits for.
 pub(super) async fn hear(node: &Node) {
@@ -47,6 +50,7 @@ pub(super) async fn hear(node: &Node) {
     let (mut claims, mut answered) = (Claims::default(), vec![None; replicas.len()]);
     let (mut waiver, mut wait, mut ticks) = (Waiver::default(), Wait::new(&node.status), interval(ASK_EVERY));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut ticked = 0u32;
     loop {
         let mut news = None;
         tokio::select! {
@@ -60,6 +64,7 @@ pub(super) async fn hear(node: &Node) {
             _ = ticks.tick() => {
                 // A poll's number tells its time, and 0 stands for no poll.
                 askers.iter().for_each(|asker| asker.poll(began.elapsed().as_millis() as u64 + 1, 1));
+                ticked = ticked.saturating_add(1);
                 waiver = Waiver::read(&node.config.waiver_file()).await;
             }
         }
@@ -78,7 +83,7 @@ pub(super) async fn hear(node: &Node) {
             max_faulty: node.cluster.max_faulty(),
         };
         let awaited = evidence.awaited(&waiver);
-        if awaited.names.is_empty() {
+        if awaited.names.is_empty() && (awaited.is_vouched_for || ticked > LISTEN_TICKS) {
             let waived = Vec::from_iter(evidence.awaited(&Waiver::default()).names).join(", ");
             if !waived.is_empty() {
                 tracing::warn!(
@@ -107,6 +112,8 @@ struct Awaited {
     names: BTreeSet<String>,
     /// No waiver stands in for a quorum.
     has_quorums: bool,
+    /// Whether members that have caught up speak for all other nodes, known or not.
+    is_vouched_for: bool,
 }
 
 impl Evidence<'_> {
@@ -144,7 +151,7 @@ impl Evidence<'_> {
                 }
             }
         }
-        Awaited { names, has_quorums }
+        Awaited { names, has_quorums, is_vouched_for: !needs_all }
     }
 }
 

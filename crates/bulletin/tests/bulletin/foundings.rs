@@ -67,6 +67,17 @@ async fn members_whose_last_records_have_rotted_count_once_every_node_has_answer
     assert_goes_on_from(&log, &net.cluster, &members).await;
 }
 
+/// A holder that no disk knows of must have had the time to call, however soon all the known nodes answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replicas_listen_for_two_seconds_if_no_member_has_caught_up() {
+    let mut net = Testnet::new(1);
+    let members = Members::of(&mut net);
+    let (_members, started_ms) = (members.deny_all(&net.cluster), service::now_ms());
+    net.start_all();
+    let first = eventually("a block", block_at(net.cluster.clone(), 1)).await.unwrap();
+    assert!(first.timestamp_ms >= started_ms + 2_000, "it did not listen");
+}
+
 /// Signers keep two volumes, so from the third on they have nothing of the first to show.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_asks_for_a_later_volume_shows_that_this_is_no_founding() {
@@ -194,7 +205,7 @@ async fn a_spare_that_returns_with_a_dead_branch_takes_no_restarted_replicas_vot
     assert!((log.len() as u64) < dead, "the new branch has outgrown the dead one");
 
     net.start(4);
-    // A spare shows its certificate once its log has stood still for two seconds.
+    // The spare is calling by the time that they start.
     sleep(LONG / 2).await;
     (0..4).for_each(|index| net.start(index));
     assert_goes_on_from(&log, &net.cluster, &members).await;

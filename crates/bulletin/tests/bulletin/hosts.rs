@@ -23,6 +23,7 @@ use crate::{
     frames,
     load::{Load, eventually, until, until_voting},
     restarts::append,
+    resupply::Fixed,
     testnet::{Setup, Testnet},
 };
 
@@ -331,10 +332,9 @@ async fn a_reminder_calls_again_when_a_replica_has_gone_silent() {
     let (mut cluster, listener) =
         (Testnet::new(1).cluster.clone(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     cluster.replicas[0].client_address = listener.local_addr().unwrap().to_string();
-    let block = Certified::default();
     let two_calls = async { (listener.accept().await.unwrap(), listener.accept().await.unwrap()) };
     tokio::select! {
-        never = cluster.resupply(&block, || false, |_| tokio::sync::mpsc::channel(1).1) => match never {},
+        never = Fixed::new(&cluster, Certified::default(), &[], Duration::ZERO).offer() => match never {},
         _ = eventually("a second call", two_calls) => {}
     }
 }

@@ -1,15 +1,16 @@
 //! Giving an emptied replica its blocks back, beside a holder that does so as slowly as it may.
 
 use std::{
+    convert::Infallible,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    thread,
     time::Duration,
 };
 
-use bulletin::{Reader, Record, block_at};
-use tokio::{sync::mpsc, time::sleep};
+use bulletin::{Certified, Cluster, Holder, Holding, Reader, Record, block_at, keep_offering};
 
 use crate::{
     load::{eventually, started, until},
@@ -18,19 +19,40 @@ use crate::{
 
 const BLOCKS: usize = 200;
 
-/// Hands over the records from this height on, with a pause before each, and counts them.
-fn hand_over(log: &[Record], from: u64, pause: Duration, count: &Arc<AtomicUsize>) -> mpsc::Receiver<Record> {
-    let ((sender, receiver), count) = (mpsc::channel(1), Arc::clone(count));
-    let records = log[from as usize - 1..].to_vec();
-    tokio::spawn(async move {
-        for record in records {
-            sleep(pause).await;
-            sender.send(record).await.ok()?;
-            count.fetch_add(1, Ordering::Relaxed);
-        }
-        Some(())
-    });
-    receiver
+/// Holds one log, and hands its records over with a pause before each.
+pub struct Fixed {
+    holding: Holding,
+    log: Vec<Record>,
+    pause: Duration,
+    given: AtomicUsize,
+}
+
+impl Fixed {
+    pub fn new(cluster: &Cluster, newest: Certified, log: &[Record], pause: Duration) -> Arc<Self> {
+        let holding = Holding { volume: 0, cluster: cluster.clone(), newest, may_be_dead: false };
+        Arc::new(Self { holding, log: log.to_vec(), pause, given: AtomicUsize::new(0) })
+    }
+
+    pub async fn offer(self: Arc<Self>) -> Infallible {
+        keep_offering(self).await
+    }
+}
+
+impl Holder for Fixed {
+    fn holdings(&self) -> Vec<Holding> {
+        vec![self.holding.clone()]
+    }
+
+    fn records(&self, _volume: u64, from: u64) -> impl Iterator<Item = Record> {
+        self.log.iter().skip(from as usize - 1).cloned().inspect(|_| {
+            thread::sleep(self.pause);
+            self.given.fetch_add(1, Ordering::Relaxed);
+        })
+    }
+
+    fn is_live(&self) -> bool {
+        false
+    }
 }
 
 /// The liar's blocks are true, and come often enough to keep the replica's head moving.
@@ -47,18 +69,18 @@ async fn a_holder_that_drips_its_blocks_keeps_no_other_from_giving_them() {
     net.start(0);
 
     let (newest, cluster) = (log.last().unwrap().certified().unwrap(), net.only(0));
-    let [dripped, given] = [(); 2].map(|()| Arc::<AtomicUsize>::default());
-    let drip = |from| hand_over(&log, from, Duration::from_millis(200), &dripped);
+    let [liar, holder] =
+        [200, 0].map(|ms| Fixed::new(&cluster, newest.clone(), &log, Duration::from_millis(ms)));
     let honest = async {
-        until("the liar to have its turn", || dripped.load(Ordering::Relaxed) > 2).await;
-        cluster.resupply(&newest, || false, |from| hand_over(&log, from, Duration::ZERO, &given)).await
+        until("the liar to have its turn", || liar.given.load(Ordering::Relaxed) > 2).await;
+        Arc::clone(&holder).offer().await
     };
     tokio::select! {
-        never = cluster.resupply(&newest, || false, drip) => match never {},
+        never = Arc::clone(&liar).offer() => match never {},
         never = honest => match never {},
         last = eventually("the last block", block_at(cluster.clone(), newest.height)) => {
             assert_eq!(last.unwrap().hash, newest.hash);
         }
     }
-    assert!(given.load(Ordering::Relaxed) > 0, "the liar has set the pace of the whole log");
+    assert!(holder.given.load(Ordering::Relaxed) > 0, "the liar has set the pace of the whole log");
 }

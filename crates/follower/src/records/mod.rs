@@ -29,12 +29,7 @@ use tokio::sync::Notify;
 
 pub use self::{batch::Batch, damage::doubt};
 use self::{damage::Contents, dropping::Room, synced::Note};
-pub(crate) use self::{
-    damage::end_the_doubt,
-    dropping::drop_archived,
-    duties::keep_whole,
-    giving::{give_back, resupply},
-};
+pub(crate) use self::{damage::end_the_doubt, dropping::drop_archived, duties::keep_whole, giving::Giver};
 use crate::{Error, anchor::Anchor, files::if_there};
 
 pub(crate) const FOLDER: &str = "records";

@@ -2,7 +2,7 @@
 
 use std::{fs, io, sync::Arc, time::Duration};
 
-use bulletin::{AdmitAll, Cluster, Replica, ReplicaKey, Volume, block_at};
+use bulletin::{AdmitAll, Cluster, Holder, Holding, Replica, ReplicaKey, Volume, block_at};
 use federation::{Event, Position};
 use follower::{Follower, Options, Update};
 use tokio::{
@@ -18,6 +18,7 @@ use crate::{
     volumes::stop,
 };
 
+const HELLO: u8 = 0x01;
 const SHOW: u8 = 0x12;
 
 /// Gives the last block that the node acted on. It is left with no snapshot, as after a power cut.
@@ -157,9 +158,49 @@ async fn a_signer_gives_finished_volumes_back_while_the_log_grows() {
     assert_all_comes_back(&site, ends).await;
 }
 
-/// Replicas that return from a backup of such a volume run the earlier release, which hangs up on any other form.
+/// The stand-in denies every block, as a restored signer would. The log still seems live to the other signer when the replica is back.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_volume_of_rules_3_is_shown_bare_certificates() {
+async fn a_signer_that_no_old_disk_knows_of_is_heard_before_a_rival_log_begins() {
+    let site = Site::new();
+    let running = site.start_replica();
+    site.make_key(&site.founder).await;
+    let mut follower = site.follow(signer(&site)).await;
+    site.amend(|_| ()).await;
+    let is_well_on = |update: &Update| update.state.position() > update.state.volume().base + 3;
+    let held = until(&mut follower, |it| it.state.volume().number == 1 && is_well_on(it)).await.unwrap();
+    tokio::spawn(async move { while follower.next().await.is_ok() {} });
+    stop(&running, &site.federation.genesis.charter.replicas[0]).await;
+    eventually(|| !service::DataDir::is_locked(site.path("b1"))).await;
+    fs::remove_dir_all(site.path("b1")).unwrap();
+
+    site.start_replica();
+    let volume = held.state.volume();
+    let end =
+        patiently(block_at(site.federation.cluster_of(&site.federation.volumes()[0]), volume.base.0)).await;
+    assert_eq!(end.unwrap().hash, volume.parent.0, "a rival log has begun");
+    let last = patiently(block_at(site.federation.cluster(), held.state.position().since(volume.base))).await;
+    assert_eq!(last.unwrap().hash, held.hash, "a rival log has begun in the next volume");
+}
+
+struct Shows(Holding);
+
+impl Holder for Shows {
+    fn holdings(&self) -> Vec<Holding> {
+        vec![self.0.clone()]
+    }
+
+    fn records(&self, _volume: u64, _from: u64) -> impl Iterator<Item = bulletin::Record> {
+        std::iter::empty()
+    }
+
+    fn is_live(&self) -> bool {
+        false
+    }
+}
+
+/// Replicas that return from a backup of such a volume run the earlier release, which hangs up on a request that it does not know.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_earlier_release_is_shown_certificates_in_the_form_that_it_knows() {
     let site = Site::new();
     let federation = site.afresh();
     for (rules, kind) in [(3, 0x07), (4, SHOW)] {
@@ -167,18 +208,24 @@ async fn a_volume_of_rules_3_is_shown_bare_certificates() {
         let volume = federation::Volume { rules: federation::Rules(rules), ..(*federation.volume()).clone() };
         let mut cluster = federation.cluster_of(&volume);
         cluster.replicas[0].client_address = listener.local_addr().unwrap().to_string();
-        let after_the_hello = async {
-            let (mut link, mut frame) = (listener.accept().await.unwrap().0, Vec::new());
-            for _ in 0..2 {
-                frame = vec![0; link.read_u32().await.unwrap() as usize];
-                link.read_exact(&mut frame).await.unwrap();
-            }
+        let next_kind = async |link: &mut TcpStream| {
+            let mut frame = vec![0; link.read_u32().await.unwrap() as usize];
+            link.read_exact(&mut frame).await.unwrap();
             frame[0]
         };
-        let block = bulletin::Certified::default();
+        let after_the_hello = async {
+            loop {
+                let mut link = listener.accept().await.unwrap().0;
+                if next_kind(&mut link).await == HELLO {
+                    break next_kind(&mut link).await;
+                }
+                link.write_all(b"\0\0\0\x1b\x85unknown request or version").await.unwrap();
+            }
+        };
+        let holding = Holding { volume: 0, cluster, newest: Default::default(), may_be_dead: false };
         tokio::select! {
-            never = cluster.resupply(&block, || false, |_| tokio::sync::mpsc::channel(1).1) => match never {},
-            sent = after_the_hello => assert_eq!(sent, kind, "rules {rules}"),
+            never = bulletin::keep_offering(Arc::new(Shows(holding))) => match never {},
+            sent = patiently(after_the_hello) => assert_eq!(sent, kind, "rules {rules}"),
         }
     }
 }
