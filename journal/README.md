@@ -95,6 +95,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 101 | [Rules 4](101-rules-4.md) | No owner is inferred from order, and a motion reads the vault only at its last approval. | Yes |
 | 102 | [Where bytes become trusted](102-where-bytes-become-trusted.md) | A stranger's snapshot is judged by bounded credentials, before its state is decoded. | Yes |
 | 103 | [Whose signatures a proof needs](103-whose-signatures-a-proof-needs.md) | A sheet needs a threshold of the committee that it names. | Yes |
+| 156 | [Rereading and serving history](156-rereading-and-serving-history.md) | A replica mends rot in place, from the last block back, and serves what it has pruned from its archive. | Yes |
 
 ## Signers
 

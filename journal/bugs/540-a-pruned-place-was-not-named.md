@@ -1,6 +1,6 @@
 # 540. A node whose place was pruned blamed the replicas
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found** by outside testers (G10 and W15), at `3033b191`.
 
@@ -12,6 +12,6 @@
 
 **Tests.** `a_gateway_whose_start_needs_a_pruned_volume_says_so_and_goes_on_once_it_has_the_file`, `wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone`.
 
-**What remains.** Replicas do not serve their archives, so a node without an archive of its own needs its operator to bring the file. A signer cannot skip the segment by a trusted snapshot, since only its blocks show that the signer's own branch leads there.
+**Since rules 5,** replicas serve their archives, so the node waits only if none of them has the file. See [entry 156](../156-rereading-and-serving-history.md) and `a_node_without_an_archive_reads_pruned_volumes_from_a_replicas`. A signer cannot skip the segment by a trusted snapshot, since only its blocks show that the signer's own branch leads there.
 
-**Cost.** Nothing.
+**Cost.** Readers of history use replicas' links and archives, within their rations.

@@ -239,7 +239,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 436 | [After a cut, `log archive` called an archive whole that lacked segments](436-the-archive-lacks-what-a-cut-holds.md) | fixed | Those segments take room twice. |
 | 437 | [Starting replicas wait for signers that run](437-running-signers-count-as-silent.md) | open | Nothing yet. |
 | 438 | [A large late deposit fails the audit until its key is inherited](438-a-late-deposit-fails-the-audit.md) | fixed | If holders have left, the shortfall shows only after their first bequest's deadline. |
-| 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | partly fixed | One small write for each sync, not measured. |
+| 439 | [Some rot goes unnoticed](439-rot-that-goes-unnoticed.md) | partly fixed | One small write for each sync, not measured. A replica rereads its disk with up to a twentieth of a thread. |
 | 440 | [Hangs and wrong answers that outside testers showed, and that nobody has worked on yet](440-what-outside-testers-left-open.md) | open | Nothing yet. |
 | 441 | [`may-leave` freed a former signer when replicas went silent](441-silent-replicas-free-a-former-signer.md) | fixed | A leaver waits while a needed holder is silent. |
 | 442 | [A motion was called void on unconfirmed blocks, so a debt was paid twice](442-void-on-unconfirmed-blocks.md) | fixed | A refusal waits a moment for the members. |
@@ -299,7 +299,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 537 | [After a cut, an audit with `--progress` called the log forked](537-a-cut-spoilt-an-audits-progress.md) | fixed | The file is twice as large. |
 | 538 | [Without a cut's file, an audit passed the dropped branch or reported a theft](538-an-audit-of-a-dropped-branch.md) | fixed | One round of answers for each live audit, or 3 to 15 s if they do not come. It fails while too few members run. |
 | 539 | [An audit waited without a word, and crashed under `head`](539-an-audit-waited-in-silence.md) | fixed | Nothing. |
-| 540 | [A node whose place was pruned blamed the replicas](540-a-pruned-place-was-not-named.md) | partly fixed | Nothing. |
+| 540 | [A node whose place was pruned blamed the replicas](540-a-pruned-place-was-not-named.md) | fixed | Readers of history use replicas' links and archives, within their rations. |
 | 565 | [`may-leave` counted a dead signer, and the dashboard blamed the living](565-may-leave-counted-a-dead-signer.md) | fixed | A poll a second for each gateway. `may-leave` waits up to 2 s beside a signer that has just died. |
 | 566 | [Members were let go too early, or told to destroy a key that was needed](566-advice-to-leave-too-early.md) | fixed | If nobody tries again, those members get no leave for good until the next rotation. |
 | 567 | [A former member's useless backup passed its check](567-a-former-members-backup-passed.md) | fixed | Nothing. |

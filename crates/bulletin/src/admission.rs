@@ -36,6 +36,11 @@ pub trait Admission: Send + Sync {
         0
     }
 
+    /// The finished volume with this namespace, if the application has a sound file of it. It must not block.
+    fn archived(&self, _namespace: &crate::Hash) -> Option<crate::Archived> {
+        None
+    }
+
     /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
     /// at every pacing interval, and it must not block.
     fn urgent(&self) -> bool;

@@ -2,9 +2,9 @@
 
 use std::{collections::HashSet, net::IpAddr, sync::Arc, time::Duration};
 
-use bulletin::{Admission, Admitted, Class, Committee, Confirmers, Refusal};
+use bulletin::{Admission, Admitted, Archived, Class, Committee, Confirmers, Hash, Refusal};
 use federation::{Body, Entry, Key, Request, State, Statement};
-use follower::{census::Health, member};
+use follower::{Federation, census::Health, member};
 use tokio::sync::watch;
 
 use crate::copies::Stock;
@@ -14,6 +14,7 @@ pub(super) struct Hook {
     pub state: watch::Receiver<Option<Arc<State>>>,
     pub known: watch::Receiver<HashSet<IpAddr>>,
     pub stock: Arc<Stock>,
+    pub federation: Federation,
 }
 
 impl Admission for Hook {
@@ -54,6 +55,19 @@ impl Admission for Hook {
         let Some(state) = self.state.borrow().clone() else { return 0 };
         let confirmed = state.confirmed_on_the_log();
         state.volumes().rfind(|it| it.base <= confirmed).map_or(0, |it| it.number)
+    }
+
+    fn archived(&self, namespace: &Hash) -> Option<Archived> {
+        let volume = self.federation.volumes().into_iter().find(|it| it.namespace.0 == *namespace)?;
+        let (last, _) = self
+            .federation
+            .ordered_end(&volume)
+            .filter(|_| self.stock.inventory.sound().contains(volume.number))?;
+        Some(Archived {
+            cluster: self.federation.cluster_of(&volume),
+            last,
+            path: self.federation.archive_path(&volume),
+        })
     }
 
     fn urgent(&self) -> bool {

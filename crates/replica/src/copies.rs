@@ -25,16 +25,17 @@ pub(super) struct Stock {
 }
 
 impl Stock {
-    pub fn new(kept: watch::Receiver<Vec<bulletin::Volume>>) -> Self {
-        Self { kept, status: OnceLock::new(), inventory: Inventory::default(), alarm: Alarm::default() }
+    pub fn new(kept: watch::Receiver<Vec<bulletin::Volume>>, inventory: Inventory) -> Self {
+        Self { kept, status: OnceLock::new(), inventory, alarm: Alarm::default() }
     }
 
     pub fn holdings(&self) -> Holdings {
         let first_kept = self.kept.borrow().first().map_or(0, |volume| volume.number);
+        let status = self.status.wait();
         Holdings {
             first_kept,
             in_archive: self.inventory.sound(),
-            whole: self.status.wait().whole_volumes().split_off(&first_kept),
+            whole: &status.whole_volumes().split_off(&first_kept) - &status.rotten_volumes(),
         }
     }
 }

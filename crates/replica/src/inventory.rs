@@ -27,12 +27,13 @@ const READ_AGAIN_MS: u64 = 30 * 86_400_000;
 const RETRY_MS: u64 = 600_000;
 
 /// The last look at the archive. Clones share it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Inventory(watch::Sender<Look>);
 
-#[derive(Default)]
 struct Look {
-    at: Option<Instant>,
+    at: Instant,
+    /// The first volume that had not ended by then.
+    current: u64,
     /// Those that have a file, sound or not.
     seen: Runs,
     sound: Runs,
@@ -58,7 +59,34 @@ struct Subject {
 
 type Readings = BTreeMap<u64, Reading>;
 
+impl Look {
+    fn begin(current: u64) -> Self {
+        Self {
+            at: Instant::now(),
+            current,
+            seen: Runs::default(),
+            sound: Runs::default(),
+            faults: BTreeMap::new(),
+        }
+    }
+}
+
 impl Inventory {
+    pub fn new() -> Self {
+        Self(watch::Sender::new(Look::begin(0)))
+    }
+
+    /// It has yet to look for the files of this volume and later ones. Storage that hangs leaves none to wait for.
+    pub fn looked_before(&self) -> u64 {
+        let look = self.0.borrow();
+        if look.at.elapsed() < LOOK_HOLDS_FOR { look.current } else { u64::MAX }
+    }
+
+    /// The volumes whose files are bad.
+    pub fn faulty(&self) -> Vec<u64> {
+        self.0.borrow().faults.keys().copied().collect()
+    }
+
     /// The volumes whose files are sound.
     pub fn sound(&self) -> Runs {
         self.if_fresh(|look| &look.sound)
@@ -71,8 +99,7 @@ impl Inventory {
 
     fn if_fresh(&self, part: fn(&Look) -> &Runs) -> Runs {
         let look = self.0.borrow();
-        let is_fresh = look.at.is_some_and(|at| at.elapsed() < LOOK_HOLDS_FOR);
-        if is_fresh { part(&look).clone() } else { Runs::default() }
+        if look.at.elapsed() < LOOK_HOLDS_FOR { part(&look).clone() } else { Runs::default() }
     }
 
     /// What is wrong with the first bad file from this volume on.
@@ -82,8 +109,9 @@ impl Inventory {
 
     /// Gives a test of whether files have come, gone or become sound since it was last made.
     pub fn changes(&self) -> impl FnMut() -> bool {
-        let mut last = (self.seen(), self.sound());
-        move || std::mem::replace(&mut last, (self.seen(), self.sound())) != last
+        let now = || (self.looked_before(), self.seen(), self.sound());
+        let mut last = now();
+        move || std::mem::replace(&mut last, now()) != last
     }
 
     /// It blocks, so it needs a thread of its own.
@@ -118,7 +146,7 @@ impl Inventory {
 
     /// Looks at each file, and gives the newest that is due to be read.
     fn look(&self, federation: &Federation, readings: &Readings) -> Option<(Volume, PathBuf, Subject)> {
-        let (mut look, mut due) = (Look { at: Some(Instant::now()), ..Look::default() }, None);
+        let (mut look, mut due) = (Look::begin(federation.volume().number), None);
         for volume in federation.volumes() {
             let Some((path, subject)) = find(federation, &volume) else { continue };
             look.seen.push(volume.number);

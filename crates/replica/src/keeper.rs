@@ -6,17 +6,22 @@ use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
-use federation::{Position, State, Volume};
+use federation::{State, Volume};
 use follower::{
     Drafts, Error, Federation,
     bound::{Limit, bytes_in},
     census::Census,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use crate::{copies::Stock, prune::prune_before, volumes::first_kept};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Each try reads a whole volume, and may fetch one.
+const MEND_EVERY: Duration = Duration::from_secs(600);
 
 pub(super) struct Keeper {
     pub federation: Federation,
@@ -33,16 +38,41 @@ impl Keeper {
     pub async fn run(self) -> Infallible {
         // This finishes a deletion that a crash has cut short.
         self.stock.alarm.follow(&self.prune_before(first_kept(&self.data_dir)).await);
-        self.stock.alarm.keep_trying(async || self.step().await).await
+        tokio::select! {
+            never = self.stock.alarm.keep_trying(async || self.step().await) => never,
+            never = self.keep_mending() => never,
+        }
+    }
+
+    /// Fetches again each volume whose file is bad. Were its end not confirmed, the file might be the one of the right branch.
+    async fn keep_mending(&self) -> Infallible {
+        loop {
+            let (faulty, mut pause) = (self.stock.inventory.faulty(), LOOK_EVERY);
+            let is_due = |volume: &&Arc<Volume>| faulty.contains(&volume.number) && self.is_confirmed(volume);
+            for volume in self.federation.volumes().iter().filter(is_due) {
+                match self.federation.mend_archived(volume, &self.key).await {
+                    Ok(()) => {
+                        tracing::info!(volume = volume.number, "its file in the archive is sound again")
+                    }
+                    Err(error) => {
+                        tracing::warn!(volume = volume.number, %error, "cannot mend its file in the archive")
+                    }
+                }
+                pause = MEND_EVERY;
+            }
+            sleep(pause).await;
+        }
     }
 
     /// Says whether it has got anywhere. A volume that cannot be archived holds up no other.
     async fn step(&self) -> Result<bool, String> {
-        let (holdings, confirmed) = (self.stock.holdings(), self.confirmed());
+        // Where its own copy has rotted, it archives the others'.
+        let (holdings, whole) = (self.stock.holdings(), self.stock.status.wait().whole_volumes());
         let mut fault = self.stock.inventory.fault_from(holdings.first_kept);
         let is_due = |volume: &&Arc<Volume>| {
-            holdings.whole.contains(&volume.number)
-                && self.federation.end_of(volume).is_some_and(|end| end <= confirmed)
+            volume.number >= holdings.first_kept
+                && whole.contains(&volume.number)
+                && self.is_confirmed(volume)
                 && self.federation.archived(volume).is_none()
         };
         let mut has_archived = false;
@@ -61,9 +91,11 @@ impl Keeper {
         }
     }
 
-    /// No cut can drop a block up to here.
-    fn confirmed(&self) -> Position {
-        self.states.borrow().as_ref().map(|state| state.confirmed_on_the_log()).unwrap_or_default()
+    /// Whether it has ended, and no cut can drop a block of it.
+    fn is_confirmed(&self, volume: &Volume) -> bool {
+        let confirmed =
+            self.states.borrow().as_ref().map(|state| state.confirmed_on_the_log()).unwrap_or_default();
+        self.federation.end_of(volume).is_some_and(|end| end <= confirmed)
     }
 
     async fn archive(&self, volume: &Volume) -> Result<(), Error> {

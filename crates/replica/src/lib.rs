@@ -29,7 +29,6 @@ use federation::{Position, RULES, State};
 use follower::{
     Federation, Follower, Moved, Options,
     bound::{self, Limit},
-    census::Runs,
     snapshots,
 };
 use keys::KeyFile;
@@ -176,9 +175,16 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let current = federation.volume().number;
     let from_files =
         if config.disk_limit_mb.is_some() { current.saturating_sub(1)..=current } else { 0..=u64::MAX };
-    let kept = watch::Sender::new(volumes::list(&federation, data.path(), &from_files, &Runs::default()));
-    let (stock, excused) = (Arc::new(Stock::new(kept.subscribe())), watch::Sender::new(BTreeSet::new()));
-    let hook = Hook { state: states.subscribe(), known: known_addresses, stock: Arc::clone(&stock) };
+    let inventory = inventory::Inventory::new();
+    let kept = watch::Sender::new(volumes::list(&federation, data.path(), &from_files, &inventory));
+    let (stock, excused) =
+        (Arc::new(Stock::new(kept.subscribe(), inventory)), watch::Sender::new(BTreeSet::new()));
+    let hook = Hook {
+        state: states.subscribe(),
+        known: known_addresses,
+        stock: Arc::clone(&stock),
+        federation: federation.clone(),
+    };
     let engine = bulletin::Config { ran_for: succession::ran_for(), ..config.engine(data.path()) };
     let replica = Replica::start_with_volumes(engine, kept.subscribe(), key, Arc::new(hook))?;
     if !is_listed(&federation, &public_key) {

@@ -8,7 +8,7 @@ use std::{convert::Infallible, fs, io, ops::RangeInclusive, path::Path, sync::Ar
 
 use bulletin::export::Part;
 use federation::{Position, Volume};
-use follower::{Error, Federation, census::Runs, cut::adopt::Folder};
+use follower::{Error, Federation, cut::adopt::Folder};
 use serde_json::Value;
 use sha2::{Digest, Sha256};
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
@@ -122,22 +122,30 @@ pub(super) fn list(
     federation: &Federation,
     data_dir: &Path,
     from_files: &RangeInclusive<u64>,
-    in_archive: &Runs,
+    inventory: &Inventory,
 ) -> Vec<bulletin::Volume> {
     let known = federation.volumes();
+    let (looked_before, in_archive) = (inventory.looked_before(), inventory.seen());
     let describe = |volume: &Arc<Volume>| {
         let (last, last_hash) = federation.ordered_end(volume).unzip();
         let is_copied = from_files.contains(&volume.number)
             || federation.cut_of(volume).is_some() && volume.number + 2 == known.len() as u64;
         let file = in_archive.contains(volume.number).then(|| Part::whole(federation.archive_path(volume)));
         let export = last.filter(|_| is_copied).and_then(|_| federation.in_a_cut(volume, 1).or(file));
+        // Other replicas serve their archives, and so does this one.
+        let may_be_archived = in_archive.contains(volume.number) || volume.number >= looked_before;
+        let needs_no_copy = !is_copied && volume.number + 2 < known.len() as u64 && may_be_archived;
         bulletin::Volume {
             number: volume.number,
             cluster: federation.cluster_of(volume),
             opened_ms: volume.opened.0,
             last,
             last_hash,
-            local: bulletin::Local { has_the_end: federation.cut_of(volume).is_some(), export },
+            local: bulletin::Local {
+                has_the_end: federation.cut_of(volume).is_some(),
+                export,
+                needs_no_copy,
+            },
         }
     };
     let first = first_kept(data_dir).min(known.len() as u64 - 1);
@@ -154,7 +162,7 @@ pub(super) async fn keep_current(
     loop {
         let (newest, first) = (federation.volume(), first_kept(data_dir));
         let mut new_files = inventory.changes();
-        let publish = || kept.send_replace(list(federation, data_dir, from_files, &inventory.seen()));
+        let publish = || kept.send_replace(list(federation, data_dir, from_files, inventory));
         publish();
         let (path, text) = (data_dir.join(FILE), encode_list(&federation.volumes()));
         let save = move || service::write_atomically(&path, text);

@@ -17,7 +17,7 @@ use service::disk;
 use crate::{
     Hash,
     block::Record,
-    certificate::Verifier,
+    certificate::{MAX_CERTIFICATE_BYTES, Verifier},
     wire::{MAX_RESPONSE_BYTES, read_record},
 };
 
@@ -254,6 +254,30 @@ impl Archive {
             self.index.with(|file| file.read_exact_at(&mut entry, (height - 1) * INDEX_ENTRY_BYTES))?;
         }
         Ok(u64::from_be_bytes(entry))
+    }
+
+    /// Where the index says that the record at `height` starts, and where the frames before it do.
+    pub fn starts_of(&self, height: u64) -> [u64; 2] {
+        [self.entry(height - 1), self.end_of(height - 1)].map(|start| start.unwrap_or(u64::MAX))
+    }
+
+    /// The record whose frame is just these bytes, if they can be read.
+    pub fn record_between(&self, start: u64, end: Mark) -> Option<Record> {
+        let (record, offset) = self.record_at(start, end.height).ok()??;
+        (offset == end.offset).then_some(record)
+    }
+
+    /// These bytes, if they can be read and are as many as a certificate may have.
+    pub fn certificate_between(&self, start: u64, end: u64) -> Option<Bytes> {
+        let length = end.checked_sub(start).filter(|it| (1..=MAX_CERTIFICATE_BYTES as u64).contains(it))?;
+        self.read(start, length).ok()
+    }
+
+    /// Writes over what has rotted of the record at `height`: its frame, and the entry that says where it starts.
+    pub fn mend(&self, height: u64, start: u64, frame: &[u8]) -> io::Result<()> {
+        self.blocks.write_durably(frame, start)?;
+        let entry = height.checked_sub(2).map(|place| place * INDEX_ENTRY_BYTES);
+        entry.map_or(Ok(()), |entry| self.index.write_durably(&start.to_be_bytes(), entry))
     }
 
     pub fn read(&self, offset: u64, length: u64) -> io::Result<Bytes> {

@@ -58,7 +58,9 @@ pub(super) fn wants(shelf: &Shelf) -> Vec<Want> {
         is_starting: node.left_view.load(Ordering::Acquire) == 0 && shelf.is_needed_in(node),
     };
     let nodes = shelf.nodes.borrow().clone();
-    nodes.iter().rev().filter(|node| !node.has_reached_the_end()).take(MAX_WANTS).map(want).collect()
+    let is_wanted =
+        |node: &&Arc<Node>| !node.has_reached_the_end() && !node.volume.borrow().local.needs_no_copy;
+    nodes.iter().rev().filter(is_wanted).take(MAX_WANTS).map(want).collect()
 }
 
 /// Whether this certificate proves a block beyond the log's.

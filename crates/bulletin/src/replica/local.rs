@@ -17,6 +17,8 @@ pub struct Local {
     pub has_the_end: bool,
     /// An export from the first block on. It is not trusted.
     pub export: Option<Part>,
+    /// Whether it wants no copy on the replica's disk, since it has the volume elsewhere.
+    pub needs_no_copy: bool,
 }
 
 /// Copies from each export that comes after the one that was `tried`. The application has none until it knows the volume's end.

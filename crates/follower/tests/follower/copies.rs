@@ -437,6 +437,64 @@ async fn a_replica_whose_own_copy_has_rotted_archives_that_of_another() {
     site.holdings_when(|it| it.in_archive.contains(0) && it.in_archive.contains(1)).await;
 }
 
+/// Each kind of byte rots: in a block, in a certificate, in a frame's length, and in the index.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotten_copy_does_not_count_until_the_replica_has_mended_it_from_another() {
+    let (site, running, end) = with_volumes(1).await;
+    let spare = Spare::start(&site, "b2");
+    spare.has_copied(&site, &end).await;
+    spare.stop().await;
+    site.stop_replica(&running).await;
+    let [blocks, index] = ["blocks", "index"].map(|name| site.engine("b1").log_folder(0).join(name));
+    let sound = [&blocks, &index].map(|file| fs::read(file).unwrap());
+    let end_of = |height: usize| u64::from_be_bytes(sound[1].as_chunks().0[height - 1]) as usize;
+    let [mut rotten, mut entries] = sound.clone();
+    [20, end_of(1) + 3, end_of(3) - 1].into_iter().for_each(|place| rotten[place] ^= 1);
+    entries[5 * 8 - 1] ^= 1;
+    fs::write(&blocks, rotten).and_then(|()| fs::write(&index, entries)).unwrap();
+
+    let running = site.start_replica();
+    site.holdings_when(|it| !it.has(0)).await;
+    site.stop_replica(&running).await;
+    fs::write(site.path(follower::MIRRORS), &spare.card.client_address).unwrap();
+    site.run_replica("b2", &spare.key, &spare.ports, |_| ());
+    let mut at_the_spare = site.federation.cluster_of(&site.federation.volumes()[0]);
+    at_the_spare.replicas[0].client_address.clone_from(&spare.card.client_address);
+    patiently(bulletin::block_at(at_the_spare, 1)).await.unwrap();
+    site.start_replica();
+    eventually(|| [&blocks, &index].map(|file| fs::read(file).unwrap()) == sound).await;
+    site.holdings_when(|it| it.has(0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_a_limit_replaces_a_rotten_file_of_its_archive() {
+    let (site, running, _) = with_volumes(1).await;
+    site.afresh().archive(0).await.unwrap();
+    site.stop_replica(&running).await;
+    flip_the_middle(site.archive_file(0));
+    site.start_replica_as(limit(100));
+    site.holdings_when(|it| it.in_archive.contains(0)).await;
+    assert!(audit::exports(&site.afresh(), &[site.archive_file(0)], None).unwrap().ok);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_an_archive_reads_pruned_volumes_from_a_replicas() {
+    let (site, end) = with_only_an_archive().await;
+    site.holdings_when(|it| (0..3).all(|volume| it.in_archive.contains(volume))).await;
+    fs::create_dir(site.path("afar")).unwrap();
+    for name in ["genesis.toml", "balances"] {
+        fs::copy(site.path(name), site.path("afar").join(name)).unwrap();
+    }
+    let afar = follower::Federation::load(site.path("afar/genesis.toml")).unwrap();
+    let mut node = patiently(Follower::start(&afar, unconfirmed())).await.unwrap();
+    let replayed = until(&mut node, |it| it.state.position() == end.position()).await.unwrap();
+    assert!(replayed.state.snapshot() == end.snapshot());
+
+    let [first, second] = [0, 1].map(|number| Arc::clone(&afar.volumes()[number]));
+    let last = patiently(bulletin::block_at(afar.cluster_of(&first), second.base.0)).await.unwrap();
+    assert_eq!(last.hash, second.parent.0);
+}
+
 /// Three volumes are in the archive, and nowhere else.
 async fn with_only_an_archive() -> (Site, Arc<State>) {
     let (site, _running, end) = with_volumes(3).await;
