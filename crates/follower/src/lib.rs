@@ -64,6 +64,7 @@ pub use crate::{
     poller::poll_bytes_per_s,
     progress::{Doubt, Progress},
     reader::Reader,
+    records::Synced,
     release::{next_release, release_stamps},
     reopening::{note_files, note_identity},
     update::Update,

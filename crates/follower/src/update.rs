@@ -16,8 +16,8 @@ pub struct Update {
     pub events: Vec<Event>,
     /// Whether this is the present, and not history. Until it is, a node must not vote, report or answer.
     pub caught_up: bool,
-    /// Whether the block is on this signer's disk, and no older than the anchor that it started with. Never true for other nodes.
-    pub may_sign: bool,
+    /// The same state, if a signer may act on it. Other nodes never get one.
+    pub synced: Option<crate::Synced>,
     /// Whether it is known to be confirmed. Unless [asked for](crate::Options::unconfirmed), no others come but the last
     /// before a change of rules, which a node must store and not show.
     pub confirmed: bool,

@@ -10,6 +10,7 @@ mod damage;
 mod dropping;
 mod duties;
 mod giving;
+mod securing;
 mod synced;
 
 use std::{
@@ -27,7 +28,7 @@ use parking_lot::Mutex;
 use service::disk;
 use tokio::sync::Notify;
 
-pub use self::{batch::Batch, damage::doubt};
+pub use self::{batch::Batch, damage::doubt, securing::Synced};
 use self::{damage::Contents, dropping::Room, synced::Note};
 pub(crate) use self::{damage::end_the_doubt, dropping::drop_archived, duties::keep_whole, giving::Giver};
 use crate::{Error, anchor::Anchor, files::if_there};
@@ -259,7 +260,7 @@ impl Appender {
     }
 
     /// Makes these consecutive records durable, with the anchor among them. A failure is fatal, since a failed sync cannot be retried.
-    pub fn append(&mut self, volume: u64, records: &[Record], anchor: Anchor) -> Result<(), Error> {
+    fn append(&mut self, volume: u64, records: &[Record], anchor: Anchor) -> Result<(), Error> {
         let (first, last) = (records[0].height(), &records[records.len() - 1]);
         let goes_on =
             |open: &Open| (open.volume, open.last + 1) == (volume, first) && open.bytes < SEGMENT_BYTES;

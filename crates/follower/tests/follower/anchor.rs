@@ -29,7 +29,7 @@ async fn anchored(site: &Site) -> Anchor {
     let mut follower = site.follow(signer(site)).await;
     let proving = async {
         let update = until(&mut follower, opens_proving).await.unwrap();
-        assert!(update.may_sign && on_disk(site).position >= update.state.position());
+        assert!(update.synced.is_some() && on_disk(site).position >= update.state.position());
     };
     tokio::join!(site.make_key(&site.founder), proving);
     drop(follower);
@@ -43,7 +43,7 @@ async fn after_a_restart_nothing_is_signed_before_the_anchor() {
     let site = Site::new();
     site.start_replica();
     let anchor = anchored(&site).await;
-    let first = until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    let first = until(&mut site.follow(signer(&site)).await, |update| update.synced.is_some()).await.unwrap();
     assert!(anchor.position > Position(1));
     assert_eq!(Anchor { position: first.state.position(), hash: first.hash }, anchor);
 }
@@ -65,7 +65,7 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
     for options in [signer(&site), old_release] {
         let mut follower = site.follow(options).await;
         let progress = follower.progress();
-        let goes_on = until(&mut follower, |update| update.may_sign && update.hash != anchor.hash);
+        let goes_on = until(&mut follower, |update| update.synced.is_some() && update.hash != anchor.hash);
         let stays = async {
             eventually(|| matches!(progress.doubt(), Some(Doubt::Forked(fork)) if fork.ours == anchor.hash))
                 .await;
@@ -103,7 +103,7 @@ async fn another_branch_is_never_signed_for_by_replay_or_by_snapshot() {
 async fn work_whose_anchor_cannot_be_written_never_reaches_the_signer() {
     let site = Site::new();
     site.start_replica();
-    until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    until(&mut site.follow(signer(&site)).await, |update| update.synced.is_some()).await.unwrap();
     site.await_silence("signer");
     // A file that can be sealed against writes while it is open.
     let segment = site.segments("signer", 0).pop().unwrap();
@@ -112,7 +112,7 @@ async fn work_whose_anchor_cannot_be_written_never_reaches_the_signer() {
     fs::remove_file(&segment).unwrap();
     std::os::unix::fs::symlink(format!("/proc/self/fd/{}", file.as_raw_fd()), &segment).unwrap();
     let mut follower = site.follow(signer(&site)).await;
-    until(&mut follower, |update| update.may_sign).await.unwrap();
+    until(&mut follower, |update| update.synced.is_some()).await.unwrap();
 
     fcntl_add_seals(&file, SealFlags::WRITE).unwrap();
     let (_, work) = tokio::join!(site.make_key(&site.founder), until(&mut follower, opens_proving));

@@ -135,7 +135,7 @@ async fn the_replicas_serve_what_a_damaged_or_hanging_archive_does_not() {
     fs::write(file, &whole[..whole.len() / 2]).unwrap();
     let options = Options { anchored: true, ..site.node("signer") };
     let mut signer = patiently(Follower::start(&site.afresh(), options)).await.unwrap();
-    let update = until(&mut signer, |it| it.may_sign && it.state.position() > end).await.unwrap();
+    let update = until(&mut signer, |it| it.synced.is_some() && it.state.position() > end).await.unwrap();
     drop(signer);
     site.await_silence("signer");
     site.assert_true(&update.state).await;
@@ -202,7 +202,7 @@ async fn wiped_and_anchored_nodes_rejoin_once_the_first_volumes_are_gone() {
         let (anchored, mut follower) = (options.anchored, patiently(start(options)).await.unwrap());
         let from = follower.state().position();
         let update = until(&mut follower, |update| update.caught_up).await.unwrap();
-        assert_eq!((update.state.volume().number, update.may_sign), (2, anchored));
+        assert_eq!((update.state.volume().number, update.synced.is_some()), (2, anchored));
         from
     };
     assert_eq!(rejoins(site.node("by the archive")).await, Position(0));

@@ -52,7 +52,8 @@ async fn a_signer_that_is_frozen_as_it_runs_acts_on_no_later_block_even_after_a_
     for name in (0..8).map(|round| format!("signer-{round}")) {
         let options = || Options { anchored: true, ..site.node(&name) };
         let mut follower = site.follow(options()).await;
-        let mut acted = until(&mut follower, |update| update.may_sign).await.unwrap().state.position();
+        let mut acted =
+            until(&mut follower, |update| update.synced.is_some()).await.unwrap().state.position();
         let (term, anchor) = cut::freeze(&site.federation, &site.path(&name)).unwrap();
         for _run in 0..2 {
             let progress = follower.progress();
@@ -81,9 +82,11 @@ async fn nothing_of_a_dropped_branch_is_kept_or_applied_although_it_has_opened_a
     cut::install(&site.afresh(), &file).unwrap();
     let mut ahead = site.follow(site.signer("ahead")).await;
     assert!(ahead.state().position() <= last_kept.position && site.segments("ahead", 1).is_empty());
-    let next = until(&mut ahead, |it| it.may_sign || it.state.position() > last_kept.position).await.unwrap();
+    let next = until(&mut ahead, |it| it.synced.is_some() || it.state.position() > last_kept.position)
+        .await
+        .unwrap();
     assert_eq!(
-        (next.state.position(), next.state.term(), next.may_sign),
+        (next.state.position(), next.state.term(), next.synced.is_some()),
         (last_kept.position + 1, Term(1), true)
     );
 
@@ -187,7 +190,7 @@ async fn a_node_takes_no_cut_from_a_committee_that_its_own_log_has_relieved() {
     for _run in 0..2 {
         let progress = witness.progress();
         let has_refused = || progress.doubt() == Some(Doubt::RefusedCut(Term(1)));
-        let update = until(&mut witness, |it| it.may_sign && has_refused()).await.unwrap();
+        let update = until(&mut witness, |it| it.synced.is_some() && has_refused()).await.unwrap();
         assert_eq!(update.state.term(), Term(0));
         drop(witness);
         witness = site.follow(options()).await;
@@ -247,7 +250,7 @@ async fn a_damaged_file_is_not_installed_and_a_node_does_not_go_back_when_its_fi
     cut::install(&site.afresh(), &file).unwrap();
     assert!(matches!(until(&mut signer, |_| false).await, Err(Error::Cut(_))));
     drop(signer);
-    until(&mut site.follow(site.signer("signer")).await, |it| it.may_sign).await.unwrap();
+    until(&mut site.follow(site.signer("signer")).await, |it| it.synced.is_some()).await.unwrap();
     fs::remove_file(site.path("cut-1")).unwrap();
     let start = patiently(Follower::start(&site.afresh(), site.signer("signer"))).await;
     assert!(matches!(start, Err(Error::NoCutFile(_))));

@@ -168,7 +168,7 @@ async fn sign(
                 // It stays on its branch, which the replica no longer has.
                 () = eventually(|| matches!(progress.doubt(), Some(Doubt::Forked(_)))) => break,
             };
-            if update.may_sign {
+            if update.synced.is_some() {
                 assert!(spends.add(&update.state), "{folder}: a coin is spent twice");
                 signed = Some(update.state.position());
             }

@@ -72,7 +72,10 @@ async fn a_torn_write_costs_its_own_blocks_and_rot_before_the_anchor_does_not_co
     for (bytes, anchor) in [(torn, 2), (rotten, 3)] {
         fs::write(&segment, bytes).unwrap();
         let mut follower = follow_forgery(&site, &forgery, &mut tasks).await;
-        assert_eq!(until(&mut follower, |update| update.may_sign).await.unwrap().state.position().0, anchor);
+        assert_eq!(
+            until(&mut follower, |update| update.synced.is_some()).await.unwrap().state.position().0,
+            anchor
+        );
         eventually(|| site.anchor_now("signer").position == Position(3)).await;
         drop(follower);
         site.await_silence("signer");
@@ -105,7 +108,7 @@ async fn a_block_that_is_stamped_over_an_hour_ahead_waits_until_it_is_not() {
     let told = Some(Doubt::FromTheFuture { position: Position(1) });
     // A host that is very slow may get to the block only when it is due.
     eventually(|| progress.doubt() == told || service::now_ms() >= due_ms).await;
-    assert!(patiently(follower.next()).await.unwrap().may_sign);
+    assert!(patiently(follower.next()).await.unwrap().synced.is_some());
     assert!(service::now_ms() >= due_ms && progress.doubt().is_none());
 }
 
@@ -113,7 +116,7 @@ async fn a_block_that_is_stamped_over_an_hour_ahead_waits_until_it_is_not() {
 async fn a_rotten_batch_is_fetched_again_and_the_anchor_outlasts_that() {
     let site = Site::new();
     site.start_replica();
-    until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    until(&mut site.follow(signer(&site)).await, |update| update.synced.is_some()).await.unwrap();
     site.await_silence("signer");
     let first = site.anchor_now("signer").position;
     until(&mut site.follow(signer(&site)).await, |update| update.state.position() > first).await.unwrap();
@@ -125,8 +128,9 @@ async fn a_rotten_batch_is_fetched_again_and_the_anchor_outlasts_that() {
     assert!(!heights(&site, 0).contains(&1));
 
     let is_mended = || (1..=first.0).all(|height| heights(&site, 0).contains(&height));
-    let anchor = until(&mut site.follow(signer(&site)).await, |it| it.may_sign && is_mended()).await.unwrap();
-    let again = until(&mut site.follow(signer(&site)).await, |update| update.may_sign).await.unwrap();
+    let anchor =
+        until(&mut site.follow(signer(&site)).await, |it| it.synced.is_some() && is_mended()).await.unwrap();
+    let again = until(&mut site.follow(signer(&site)).await, |update| update.synced.is_some()).await.unwrap();
     assert!(again.state.position() >= anchor.state.position());
 }
 

@@ -192,7 +192,7 @@ async fn rot_in_an_old_volume_that_no_archive_holds_deletes_nothing_and_is_mende
     site.record("signer", end_volumes(&site, 2).await).await;
     let (segment, all) = (site.segments("signer", 0).remove(0), heights(&site, 0));
     flip(&segment, LENGTH);
-    until(&mut site.follow(site.signer("signer")).await, |update| update.may_sign).await.unwrap();
+    until(&mut site.follow(site.signer("signer")).await, |update| update.synced.is_some()).await.unwrap();
     site.await_silence("signer");
     assert_eq!(heights(&site, 0), all);
 

@@ -219,7 +219,7 @@ async fn nodes_that_were_down_or_wiped_find_the_log_after_all_replicas_that_they
         let (anchored, federation) = (options.anchored, site.afresh());
         let mut follower = patiently(Follower::start(&federation, options)).await.unwrap();
         let update = until(&mut follower, |update| update.caught_up).await.unwrap();
-        assert_eq!((update.state.volume().number, update.may_sign), (3, anchored));
+        assert_eq!((update.state.volume().number, update.synced.is_some()), (3, anchored));
         let writer = follower.writer(LINGER);
         let appended = patiently(writer.append(site.request(&site.depositor)));
         let draining = async { while follower.next().await.is_ok() {} };

@@ -53,7 +53,7 @@ impl Gateway {
             let hash = hash_at(*time);
             let events = self.state.apply(&hash, *time, federation::volume::size_of(bytes), &entries);
             let state = Arc::new(self.state.clone());
-            let update = Update { state, hash, events, caught_up: true, may_sign: false, confirmed: true };
+            let update = Update { state, hash, events, caught_up: true, synced: None, confirmed: true };
             self.index.take(&update).unwrap();
         }
         assert_eq!(self.state.books(), world.state.books());
