@@ -176,7 +176,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 283 | [A storm skipped a rotation, and then mistook the committee](283-a-storm-skipped-a-rotation.md) | fixed | None. |
 | 313 | [The last founder's `join` failed once the others had started](313-the-last-founder-cannot-join.md) | fixed | In the first segment, `config check` only warns of a stalled log while a replica is down. |
 | 284 | [A fee can take a whole deposit](284-a-fee-takes-a-whole-deposit.md) | fixed | The reserve forgoes a little of the smallest deposits' fees at the highest rate. |
-| 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | partly fixed | Nothing. |
+| 280 | [A URL given in place of a file was echoed with its password](280-a-password-in-an-error.md) | fixed | A usage error quotes no value while an argument may hold a password. |
 | 287 | [A stolen late deposit freezes the others in a shared move](287-a-theft-freezes-a-shared-move.md) | open; a fix was undone | Nothing. |
 | 288 | [Replicas that had all lost their disks founded a rival log](288-emptied-replicas-found-a-rival-log.md) | fixed | A founding waits for every signer, or a waiver. |
 | 324 | [Stops from restored folders cut confirmed blocks away](324-a-stop-from-a-restored-folder.md) | fixed, as far as a program can tell | Scripts must give `--not-restored`. |

@@ -117,7 +117,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | Row | What | Outcome |
 |---|---|---|
 | 44 † | A signer's memory, restored twice, leaks its share | Open ([44](44-restored-memory.md)): `known_bug_44_copies_of_a_signer_reveal_nothing_on_a_link_that_outlives_the_restore` |
-| 280, L30 | A password can be printed, and a well-known phrase passes as a passphrase | The first is fixed ([280](280-a-password-in-an-error.md)): `no_log_line_holds_a_password`. L30 is open |
+| 280, L30 | A password can be printed, and a well-known phrase passes as a passphrase | The first is fixed ([280](280-a-password-in-an-error.md)): `no_mistyped_url_shows_its_password_wherever_it_is_given`. L30 is open |
 | K24 † | Secrets stay in AVX2's registers, on the stack and in swap | Open |
 | K25 † | An encryption key opens every share ever dealt to it | Open |
 | 21, 83b | A lying gateway lifts the signed fee bound to a hundredth of the amount | Open ([21](21-a-lying-quote-lifts-the-bound.md)) |

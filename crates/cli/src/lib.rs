@@ -35,7 +35,7 @@ mod watch;
 
 use std::process::ExitCode;
 
-use clap::error::{ContextKind, ContextValue};
+use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// A state is copied on one thread and dropped on another. With glibc's allocator, that is a fifth of what a request costs.
@@ -139,25 +139,39 @@ impl Command {
 
 /// Parses the command line, runs the command, and reports a failure in one line.
 pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
-    let command = Program::try_parse().unwrap_or_else(|error| without_urls(error).exit()).command;
+    let has_login = service::logins::note_the_command_line();
+    let command = Program::try_parse().unwrap_or_else(|error| exit_on(error, has_login)).command;
     match threshold::Arithmetic::from_env().map_err(Into::into).and_then(|_| run(command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // It may quote a stranger's file, or a gateway.
-            eprintln!("error: {}", print::harmless(service::logging::without_logins(&error)));
+            eprintln!("error: {}", print::harmless(service::logins::without_logins(&error)));
             ExitCode::FAILURE
         }
     }
 }
 
-/// A usage error quotes the argument at fault, and a URL may hold a password.
-fn without_urls(mut error: clap::Error) -> clap::Error {
-    for kind in [ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand] {
-        if error.get(kind).map(ToString::to_string).is_some_and(|it| it.contains("://") || it.contains('@')) {
+/// A usage error quotes the argument at fault, which may be any piece of a URL with a password.
+fn exit_on(mut error: clap::Error, has_login: bool) -> ! {
+    let is_at_fault = |kind| kind != ContextKind::InvalidArg || error.kind() == ErrorKind::UnknownArgument;
+    let mut quoted = vec![ContextKind::InvalidArg, ContextKind::InvalidValue, ContextKind::InvalidSubcommand];
+    quoted.retain(|kind| is_at_fault(*kind));
+    for kind in quoted {
+        let Some(word) = error.get(kind).map(ToString::to_string).filter(|it| !it.is_empty()) else {
+            continue;
+        };
+        if word.contains("://") || word.contains('@') {
             error.insert(kind, ContextValue::String("(a URL)".into()));
+        } else if has_login && !word.starts_with("--") {
+            error.insert(kind, ContextValue::String("(not shown, since a password may be in it)".into()));
         }
     }
-    error
+    if has_login && error.use_stderr() {
+        // The reason comes from the value's parser, and may quote it too.
+        eprint!("{}", service::logins::without_logins(error.render()));
+        std::process::exit(error.exit_code());
+    }
+    error.exit()
 }
 
 /// Which federations a build can serve depends on its rules, and not on its release.

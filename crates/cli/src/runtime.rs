@@ -15,7 +15,7 @@ pub(crate) fn block_on_gateways<T>(
 ) -> Result<T> {
     let barred = async {
         let bars = gateways.try_access().await.context("no gateway lets us in, which decides no request")?;
-        bars.iter().for_each(|error| eprintln!("warning: {}", service::logging::without_logins(error)));
+        bars.iter().for_each(|error| eprintln!("warning: {}", service::logins::without_logins(error)));
         std::future::pending().await
     };
     block_on(async {

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Result, bail};
 use serde::Serialize;
-use service::logging::without_logins;
+use service::logins::without_logins;
 
 /// The outcome of some checks.
 #[derive(Serialize)]

@@ -47,6 +47,7 @@ fn parse<T: DeserializeOwned>(
     text: &str,
     variables: impl Iterator<Item = (String, String)>,
 ) -> Result<T, String> {
+    crate::logins::note_toml(text);
     let mut table: Table = text.parse().map_err(|error: toml::de::Error| {
         let before = text.bytes().take(error.span().map_or(0, |span| span.start));
         format!("line {}: {}", before.filter(|&byte| byte == b'\n').count() + 1, error.message())

@@ -47,6 +47,7 @@ impl Role {
 
     /// Whether the node itself would take this text.
     pub(super) fn accepts(self, text: &str) -> Result<(), toml::de::Error> {
+        service::logins::note_toml(text);
         match self {
             Self::Signer => toml::from_str::<signer::Config>(text).map(drop),
             Self::Bulletin => toml::from_str::<replica::Config>(text).map(drop),

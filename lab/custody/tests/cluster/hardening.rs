@@ -128,3 +128,50 @@ fn a_url_in_place_of_a_file_is_quoted_without_its_password() {
         assert!(said.contains("http://***@127.0.0.1:1") && !said.contains("hunter"), "{command}: {said}");
     }
 }
+
+/// Bug 280. Each of these is given for a file, a number, a URL and a setting, in an argument, a variable and a configuration.
+#[test]
+fn no_mistyped_url_shows_its_password_wherever_it_is_given() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut leaks = Vec::new();
+    for url in [
+        "http://alice:hunter127.0.0.1:1",
+        "alice:hunter hunter@127.0.0.1:1",
+        "alice:hunter",
+        "http//alice:hunter, hunter hunter@127.0.0.1:1",
+        "http://alice:hunter'\"/hunter",
+    ] {
+        for (file, field) in [("path.toml", "genesis"), ("number.toml", "listen")] {
+            let mut config = toml::toml! { genesis = "none" data_dir = "data" listen = "127.0.0.1:1" };
+            config.insert(field.into(), url.into());
+            fs::write(folder.path().join(file), config.to_string()).unwrap();
+        }
+        for line in [
+            "audit --genesis URL",
+            "audit --genesis WORDS",
+            "card show URL",
+            "signer --config URL",
+            "status --gateway URL",
+            "account balance URL",
+            "config new gateway --set listen=URL --out new.toml",
+            "config check gateway path.toml",
+            "gateway --config path.toml",
+            "gateway --config number.toml",
+            "join --id 0000000000000000000000000000000000000000000000000000000000000000 --ledger WORDS",
+            "audit",
+            "URL",
+        ] {
+            let words = line.split(' ').flat_map(|word| match word {
+                "WORDS" => url.split(' ').map(String::from).collect(),
+                _ => vec![word.replace("URL", url)],
+            });
+            let mut custody = Command::new(CUSTODY);
+            custody.args(words).envs((line == "audit").then_some(("CUSTODY_GENESIS", url)));
+            let output = custody.current_dir(&folder).output().unwrap();
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(!output.status.success() && !said.is_empty(), "{line}: {said}");
+            leaks.extend(said.contains("hunter").then(|| format!("{line}: {said}")));
+        }
+    }
+    assert!(leaks.is_empty(), "{} leaks:\n{}", leaks.len(), leaks.concat());
+}
