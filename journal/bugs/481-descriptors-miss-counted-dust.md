@@ -1,15 +1,15 @@
 # 481. The descriptors miss counted dust
 
-**Status:** partly fixed. The answer says what it may miss, but a program that does not read `uncovered` still misses it.
+**Status:** fixed.
 
 **Found by:** a tester of the clients (G11), at `3033b191`.
 
 **How it showed.** With 1,000 deposits held, `reserves` counted 1,500 sat at a numbered address that no descriptor covered.
 
-**Cause.** The descriptors came from the state alone, which has only the totals of such dust.
+**Cause.** The descriptors came from the state, which had only the totals of such dust. The first fix added the index's held deposits. A gateway that started from a trusted snapshot has none of the older ones, and could only say how much it missed.
 
-**Fix.** The index's held deposits are added, also those under a key that is being proven. A gateway that started from a trusted snapshot cannot know where older counted dust lies, so its answer gives that dust's total as `uncovered`. The client then asks the other gateways, and `list descriptors` says `INCOMPLETE` if none has it. See [entry 113](../113-what-a-gateway-does-not-know.md).
+**Fix.** The state notes each address that counted dust was paid to, so the descriptors need no index. See [entry 160](../160-where-counted-dust-lies.md).
 
-**Tests.** `the_descriptors_cover_counted_dust`, `descriptors_say_how_much_counted_dust_they_may_miss`, and `descriptors_that_may_miss_older_dust_are_not_called_whole`, which replaces the expected failure. That one demanded the descriptor itself, and the new one demands the exact amount, and the descriptor from another gateway.
+**Tests.** `every_gateway_has_the_descriptor_of_counted_dust` and `a_restored_gateways_descriptors_cover_older_dust` demand the descriptor itself again. `counted_dust_is_covered_and_can_be_released_with_its_number` takes over a state that rules 4 wrote.
 
-**Cost.** While any dust is only counted, each call reads every held deposit. A program must read `uncovered`.
+**Cost.** One entry of the state for each such address. A key that had counted dust under rules 4 gets one for every watched address, and so a descriptor.

@@ -271,7 +271,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 478 | [The example bridge's books stay wrong, and it fails orders that would be payable](478-the-bridge-keeps-a-cursor-without-the-past.md) | fixed | An order that will fail can wait for an earlier one first. |
 | 479 | [A dead gateway hides a quote's refusal, and a deposit's fee](479-a-dead-gateway-hides-a-refusal.md) | fixed | While the honest gateways are down, a liar can end the wait for a quote. Nothing is signed then. |
 | 480 | [A restored gateway lists released dust twice](480-released-dust-is-listed-twice.md) | fixed | See 621. |
-| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | While any dust is only counted, each call reads every held deposit. |
+| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | fixed | One entry of the state for each address with counted dust. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |
@@ -280,9 +280,9 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
-| 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | partly fixed | After such a release, readers without a `status` must start again at that gateway. |
+| 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | fixed | Such a gateway's cursors are longer. |
 | 670 | [Released dust lost the number of its address](670-released-dust-lost-its-address.md) | fixed | None. |
-| 703 | [A statement gave released dust the number of the common address](703-a-statement-gave-dust-the-common-address.md) | partly fixed | One more read for each release on a statement. |
+| 703 | [A statement gave released dust the number of the common address](703-a-statement-gave-dust-the-common-address.md) | fixed | A new kind of motion. |
 | 671 | [A gateway's position went back after a start](671-a-position-went-back-after-a-start.md) | fixed | Until it has caught up, its answers do not show how far it is. |
 | 622 | [`account deposit --genesis --amount` showed another federation's fee](622-another-federations-deposit-fee.md) | fixed | One more call. |
 | 623 | [The example bridge kept a payable order waiting](623-the-bridge-kept-a-payable-order-waiting.md) | fixed | Two calls at each step for a waiting order. |

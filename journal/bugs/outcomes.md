@@ -53,7 +53,7 @@ The outcomes and verdicts are by a model that wrote none of the fixes, from the 
 | 109 | After a restart, a gateway counts a passed payout as waiting | Fixed ([109](109-waits-after-a-restart.md)): `after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it`. A gateway whose history begins after the broadcast still counts it |
 | 221 | `503 overloaded` comes a little early | Open ([221](221-an-answered-request-counted-twice.md)) |
 | 234b | Counted dust under an aborted key is not marked `lost` | Partly fixed ([234](234-coins-burnt-at-an-aborted-key.md)): `counted_dust_under_a_new_key_is_covered_while_that_is_proven_and_lost_once_it_has_aborted`. Dust that settles during the next ceremony can stay unmarked |
-| 703 | Released counted dust has address number 0 | Partly fixed ([703](703-a-statement-gave-dust-the-common-address.md)). Its event, and the list of a gateway that never saw it, still say 0: `known_bug_703_a_restored_gateway_lists_no_wrong_number_for_released_dust` |
+| 703 | Released counted dust has address number 0 | Fixed ([703](703-a-statement-gave-dust-the-common-address.md)): `every_list_and_statement_gives_released_dust_its_own_number` |
 | K7 | A gateway that has just started gives a `position` that goes back, in three views | Fixed ([671](671-a-position-went-back-after-a-start.md)): `a_gateway_that_has_just_started_names_no_position` |
 | 231 † | An audit passes or fails on unconfirmed blocks | Partly fixed: a live one fails when the members do not confirm its log ([538](538-an-audit-of-a-dropped-branch.md)). An export's does not ask them |
 | 62 | The trial of a release passes if a binary changes meanwhile | Open ([62](62-the-trial-of-a-release.md)) |
@@ -238,7 +238,7 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [538](538-an-audit-of-a-dropped-branch.md) | Two tests in `gateway/reserves.rs` use `settle_truly`, so their members confirm the log | Yes. Every assertion is kept. The old form passed an audit with all signers dead, which now fails on purpose |
 | [538](538-an-audit-of-a-dropped-branch.md) | `assert_is_found_out`, with its three tests, and `an_audit_counts_a_coin_once_…` are unchanged, and their signers stay dead | **No:** `ok` is now false whatever the lie. They still demand that the block or coin is listed, but no test shows that a misreported block fails an audit. They now also demand a `failure.reason` other than that silence |
 | [538](538-an-audit-of-a-dropped-branch.md) | A live audit exits with 1 while too few members confirm its log | **It breaks a program that follows the last release's guide,** which said that no audit shows whether the members can sign. Such a program takes an outage for a failed audit. The changelog gives the step |
-| [481](481-descriptors-miss-counted-dust.md) | The expected failure became `descriptors_that_may_miss_older_dust_are_not_called_whole`, and promise A25 excepts `uncovered` | **Milder:** it demands the exact total, and the descriptor only from another gateway. A program that follows the last release's documents works as before, and still misses that dust unless it reads `uncovered` |
+| [481](481-descriptors-miss-counted-dust.md) | The expected failure became a test that took a warning | It was milder. `a_restored_gateways_descriptors_cover_older_dust` demands the descriptor again |
 | [671](671-a-position-went-back-after-a-start.md) | A gateway that is starting gives `position` 0, and gap G15 says so | Nothing was eased. The last release said that this position may go back, so no program that follows it breaks |
 | [80](80-a-ledger-node-on-another-network.md) | `no_tip_is_taken_…` became `no_answer_is_taken_…` | Stricter, with four questions for one. It no longer compares the tip's height |
 | [492](492-sponsors-idled-in-an-outage.md) | Both checks of the sponsor's cap excuse a lag only if it lasts a second, or the log stands still | Stricter. They excuse a part of what they did, and each has a new falsification |

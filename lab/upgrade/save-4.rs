@@ -222,3 +222,16 @@ fn with_held_deposits_in_mid_handover() {
     assert!(world.state.vault().flights().any(|it| matches!(it.planned.purpose, Purpose::Move { .. })));
     save("held", world);
 }
+
+/// It lies at an address that is watched and not open.
+#[test]
+fn counted_dust() {
+    let mut world = funded();
+    world.pay(&world.address(0), &[330; federation::dust::MAX_RECORDED], None);
+    world.settle();
+    let numbered = world.state.active().unwrap().group_key.at(AddressNumber(7)).unwrap();
+    world.pay(&numbered.script(), &[330], None);
+    world.settle();
+    assert!(world.state.has_counted_dust());
+    save("counted-dust", world);
+}

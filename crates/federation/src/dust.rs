@@ -1,5 +1,5 @@
 //! Held deposits that can never be worth moving. Anyone can make millions, so beyond the first few the state keeps only
-//! their totals, and gateways keep the list. The motion that releases one must therefore say what it was.
+//! their totals and their addresses, and gateways keep the list. The motion that releases one must therefore say what it was.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::motion::Dust;
 use crate::{
-    Epoch, Event, Height, KeyId, State,
+    AddressNumber, Epoch, Event, Height, Key, KeyId, State,
     books::{Tally, signed},
-    coin::{Coin, Deposit},
+    coin::Deposit,
     epochs::WatchedKey,
     governance::Objection,
 };
@@ -25,6 +25,9 @@ pub(crate) struct CountedDust {
     /// Every deposit that a motion has released by name. Only votes add to it.
     pub(crate) released: OrdSet<OutPoint>,
 }
+
+/// The addresses that counted dust may lie at. Only those that members watch can be paid, so their number bounds this.
+pub(crate) type DustAddresses = OrdSet<(KeyId, AddressNumber)>;
 
 impl CountedDust {
     pub(crate) fn value(&self) -> Amount {
@@ -51,6 +54,29 @@ impl State {
         tallies.map(|(key, tally)| (*key, self.watched_key(*key).expect("it was paid"), *tally))
     }
 
+    /// The output keys of all addresses that may hold counted dust that is still owed.
+    pub fn counted_dust_keys(&self) -> impl Iterator<Item = Key> {
+        self.counted_dust().filter(|(id, ..)| !self.is_forfeited(*id)).flat_map(|(id, watched, _)| {
+            let paid = self.dust_addresses.range((id, AddressNumber(0))..=(id, AddressNumber(u32::MAX)));
+            watched
+                .key
+                .at_each(&Vec::from_iter(paid.map(|(_, number)| *number)))
+                .expect("a ceremony has made the key")
+        })
+    }
+
+    pub(crate) fn count_dust(&mut self, key: KeyId, deposit: &Deposit) {
+        self.dust.tallies.entry(key).or_default().add(deposit.amount);
+        self.dust_addresses.insert((key, deposit.number));
+    }
+
+    /// Rules 4 did not note where counted dust lies, so it may be at any address that was watched.
+    pub(crate) fn presume_dust_addresses(&mut self) {
+        let numbers = || (0..=self.settlement.watched_addresses).map(AddressNumber);
+        let all = self.counted_dust().flat_map(|(key, ..)| numbers().map(move |number| (key, number)));
+        self.dust_addresses = all.collect();
+    }
+
     /// Whether a deposit of this amount that is held now gets no record.
     pub(crate) fn is_only_counted(&self, amount: Amount) -> bool {
         self.held.all.len() >= MAX_RECORDED && amount < self.params.min_deposit.min(self.least_ever_moved())
@@ -67,9 +93,10 @@ impl State {
     /// The custodians vouch for what each deposit was. Whatever they state, the reserve pays no more than a disbursement could.
     pub(crate) fn check_dust(&self, all: &[Dust]) -> Result<(), Objection> {
         let (mut left, mut cost) = (self.dust.clone(), Amount::ZERO);
-        for &Dust { outpoint, amount, epoch, height, .. } in all {
+        for &Dust { outpoint, amount, epoch, number, height, .. } in all {
             let is_other = self.held.get(&outpoint).is_some() || left.released.contains(&outpoint);
             let key = self.epoch(epoch).filter(|_| !is_other && amount < self.params.min_deposit);
+            let key = key.filter(|record| self.dust_addresses.contains(&(record.key_id, number)));
             key.and_then(|record| left.take(record.key_id, amount)).ok_or(Objection::NotHeld(outpoint))?;
             if !self.is_dust_releasable(&outpoint, epoch, height) {
                 return Err(Objection::NotMoved(outpoint));
@@ -80,20 +107,12 @@ impl State {
     }
 
     /// Its coin is left, at the reserve's expense. So no false statement can put a coin that does not exist into a sweep.
-    pub(crate) fn release_dust(&mut self, &Dust { outpoint, amount, epoch, height, account }: &Dust) {
+    pub(crate) fn release_dust(&mut self, &Dust { outpoint, amount, epoch, number, height, account }: &Dust) {
         let key = self.activated(epoch).key_id;
         self.dust.take(key, amount).expect("the motion was checked");
         self.dust.released.insert(outpoint);
-        let coin = Coin::new(amount, outpoint);
-        let deposit = Deposit {
-            outpoint,
-            amount,
-            fee: Amount::ZERO,
-            account: None,
-            epoch,
-            height,
-            number: coin.number,
-        };
+        let deposit = Deposit { outpoint, amount, fee: Amount::ZERO, account: None, epoch, height, number };
+        let coin = deposit.coin();
         let deposit = self.credit(account, deposit);
         self.reserve -= signed(amount);
         self.emit(Event::DepositReleased { deposit, account });

@@ -108,6 +108,8 @@ pub enum Objection {
     NotForfeitable(Epoch),
     #[error("the key of epoch {0} has more than held deposits to spend, or may have after a reorganisation")]
     NotEmptied(Epoch),
+    #[error("a release of dust must name each address's number: make it anew with this release")]
+    Unnumbered,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -219,6 +221,7 @@ impl State {
             Action::Abort => require(self.running_ceremony().is_some(), Objection::NoCeremony),
             Action::Release(all) => check_releases(all.iter().copied()),
             Action::ReleaseDust(all) => check_releases(all.iter().map(|dust| (dust.outpoint, dust.account))),
+            Action::ReleaseUnnumberedDust(_) => Err(Objection::Unnumbered),
             Action::Disburse { account, .. } => check_account(*account),
             _ => Ok(()),
         }
@@ -242,6 +245,7 @@ impl State {
             }
             Action::ReleaseLate(_) => require(!self.is_halted(), Objection::Halted),
             Action::ReleaseDust(all) => self.check_dust(all),
+            Action::ReleaseUnnumberedDust(_) => Err(Objection::Unnumbered),
             Action::Forfeit { epoch } => self.check_forfeit(*epoch),
             Action::Pass { txid } => {
                 // A vote on another payout of its epoch may have passed it since the custodians listed them.
@@ -341,6 +345,7 @@ impl State {
             }
             Action::ReleaseLate(height) => self.late_through = height,
             Action::ReleaseDust(all) => all.iter().for_each(|dust| self.release_dust(dust)),
+            Action::ReleaseUnnumberedDust(_) => unreachable!("the motion was checked"),
             Action::Forfeit { epoch } => self.forfeit(epoch),
             Action::Pass { txid } => self.passed_with(&txid).into_iter().for_each(|txid| self.pass(txid)),
             Action::Abandon { txid } if self.is_stuck_move(&txid) => self.abandon_move(txid),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bitcoin::{Amount, OutPoint, Txid};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, CeremonyId, Committee, Digest, Epoch, Height, Key, Timestamp};
+use crate::{AddressNumber, Amendment, CeremonyId, Committee, Digest, Epoch, Height, Key, Timestamp};
 
 /// What custodians vote on. Their signatures bind it to the federation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,10 +42,12 @@ pub enum Action {
     Disburse { account: Key, amount: Amount },
     /// Has every late deposit up to this height credited to the account that it names, as soon as it can be.
     ReleaseLate(Height),
-    /// As `Release`, for held deposits of which the state has no record.
-    ReleaseDust(Vec<Dust>),
+    /// `ReleaseDust` before rules 5, without the address's number. Stored logs and states have it, and it is never carried now.
+    ReleaseUnnumberedDust(Vec<(OutPoint, Amount, Epoch, Height, Key)>),
     /// Gives up for good a retired epoch's key, whose holders have not bequeathed it. Deposits to it are lost.
     Forfeit { epoch: Epoch },
+    /// As `Release`, for held deposits of which the state has no record.
+    ReleaseDust(Vec<Dust>),
 }
 
 /// A held deposit that the state has only counted, as the custodians state it.
@@ -57,6 +59,8 @@ pub struct Dust {
     pub amount: Amount,
     /// The epoch of the address that it paid.
     pub epoch: Epoch,
+    /// That address's number.
+    pub number: AddressNumber,
     /// The height of its block.
     pub height: Height,
     /// The account to credit.

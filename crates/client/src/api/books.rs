@@ -45,7 +45,7 @@ pub struct Line {
     pub reference: Option<String>,
     /// The address that a withdrawal paid, or the other account.
     pub counterparty: Option<String>,
-    /// The number of the address that was paid or opened. Null for released dust from before this gateway's history.
+    /// The number of the address that was paid or opened. Null for dust from before this gateway's history that rules 4 or earlier released.
     pub number: Option<AddressNumber>,
     /// What came in, or if it is negative, what went out.
     #[serde(with = "bitcoin::amount::serde::as_sat")]

@@ -52,10 +52,10 @@ pub struct Descriptors {
     pub position: Position,
     /// Always true.
     pub caught_up: bool,
-    /// The `uncovered` dust was paid up to this position. 0 if the descriptors cover every coin.
+    /// Always 0, since the descriptors cover every coin.
     #[serde(default)]
     pub history_after: Position,
-    /// The most that the descriptors miss: held dust from before this gateway's history, of which it has only the total.
+    /// Always nothing, for the same reason.
     #[serde(default)]
     pub uncovered: Tally,
     /// The descriptors.

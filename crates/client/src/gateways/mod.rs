@@ -386,16 +386,13 @@ impl Client {
         self.get("search", query).await
     }
 
-    /// The vault's output descriptors. They can be many megabytes, so one gateway is asked at a time, until
-    /// one covers every coin. If none does, this gives those that miss least.
+    /// The vault's output descriptors. They can be many megabytes, so one gateway is asked at a time.
     pub async fn descriptors(&self) -> Result<Descriptors, Error> {
-        let missed = |it: &Result<Descriptors, _>| it.as_ref().map_or(u64::MAX, |it| it.uncovered.count);
         let mut answer = Err(Error::Queued);
         for Gateway { location, .. } in &self.shared.gateways {
-            if missed(&answer) > 0 {
+            if answer.is_err() {
                 let call = self.http.get(location.endpoint("descriptors")).timeout(DOWNLOAD_TIMEOUT);
-                let next = async { parse(send(call).await?, MAX_READ_BYTES).await }.await;
-                answer = std::cmp::min_by_key(next, answer, missed);
+                answer = async { parse(send(call).await?, MAX_READ_BYTES).await }.await;
             }
         }
         answer

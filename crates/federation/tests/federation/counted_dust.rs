@@ -2,7 +2,7 @@
 
 use bitcoin::OutPoint;
 use federation::{
-    Epoch, Event, Params,
+    AddressNumber, Epoch, Event, Params,
     dust::{Dust, MAX_RECORDED},
     governance::{Action, Objection},
 };
@@ -18,7 +18,14 @@ fn flooded(params: Params) -> (World, OutPoint, Dust) {
     world.settle();
     let height = world.state.held_deposit(&first).unwrap().deposit.height;
     let outpoint = OutPoint::new(first.txid, MAX_RECORDED as u32 + 1);
-    let last = Dust { outpoint, amount: sats(AMOUNT), epoch: Epoch(0), height, account: world.account() };
+    let last = Dust {
+        outpoint,
+        amount: sats(AMOUNT),
+        epoch: Epoch(0),
+        number: AddressNumber(0),
+        height,
+        account: world.account(),
+    };
     (world, first, last)
 }
 
@@ -66,6 +73,7 @@ fn no_statement_releases_more_than_was_counted_or_makes_up_a_coin() {
         vec![Dust { amount: sats(2 * AMOUNT + 1), ..last }],
         vec![Dust { amount: sats(u64::MAX), ..last }],
         vec![Dust { epoch: Epoch(7), ..last }],
+        vec![Dust { number: AddressNumber(1), ..last }],
         vec![invented(0), invented(1), invented(2)],
     ] {
         assert!(matches!(objection(&world, &all), Some(Objection::NotHeld(_))), "{all:?}");
@@ -103,4 +111,11 @@ fn counted_dust_under_a_forfeited_key_is_lost_and_the_books_still_pass_a_recount
     let books = world.state.books();
     assert_eq!((books.held.count, books.lost.count), (0, MAX_RECORDED as u64 + 3));
     assert!(books.is_balanced() && world.state.recount());
+}
+
+#[test]
+fn a_release_without_the_addresses_numbers_is_not_carried() {
+    let (world, _, Dust { outpoint, amount, epoch, height, account, .. }) = flooded(Params::default());
+    let action = Action::ReleaseUnnumberedDust(vec![(outpoint, amount, epoch, height, account)]);
+    assert_eq!(world.state.check_motion(&world.motion(action)).err(), Some(Objection::Unnumbered));
 }

@@ -111,7 +111,7 @@ fn parts(view: &View, sequence: Sequence, amount: Amount) -> Vec<WithdrawalPart>
 pub(crate) fn deposit(
     view: &View,
     releasable: &Releasable,
-    (number, DepositRecord { deposit, held, release }): (u64, DepositRecord),
+    (number, DepositRecord { deposit, held, release, .. }): (u64, DepositRecord),
 ) -> Deposit {
     let (state, txid) = (&view.state, deposit.outpoint.txid);
     let height = view.index.last_height(&txid, deposit.height);

@@ -189,6 +189,7 @@ fn summary(action: &Action, today: &Committee) -> String {
         },
         Action::ReleaseLate(height) => format!("Credit all late deposits up to block {height}"),
         Action::ReleaseDust(all) => format!("Credit held dust: {}", all.len()),
+        Action::ReleaseUnnumberedDust(all) => format!("Credit held dust: {}", all.len()),
         Action::Forfeit { epoch } => format!("Give up the key of epoch {epoch}"),
         Action::Pass { txid } => format!("Let later payouts pass {txid}"),
         Action::Abandon { txid } => format!("Stop waiting for the lost deposit or move {txid}"),

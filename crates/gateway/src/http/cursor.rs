@@ -10,7 +10,7 @@ use client::api::{Page, Problem};
 use federation::{Position, Sequence};
 
 use crate::{
-    index::{Place, unseen_dust_places},
+    index::{DepositRecord, Place, unseen_dust_places},
     problem::Fault,
     view::View,
 };
@@ -28,6 +28,16 @@ pub(super) struct Cursor {
     backwards: bool,
     /// The key of the last release of dust that the index never saw. This reader has met that dust, or will.
     unseen_dust: Option<u64>,
+    unmet: Option<Unmet>,
+}
+
+/// The counted dust that a reader has not met, because the gateway at which it began had only its total.
+#[derive(Clone, Copy)]
+struct Unmet {
+    /// Where that gateway's index began.
+    held_by: Position,
+    /// The key of the last release of such dust that it did list, or 0.
+    released_after: u64,
 }
 
 impl Cursor {
@@ -75,38 +85,60 @@ impl Cursor {
         } else {
             // A pruned index has some older items, with gaps between them.
             let after = after.or(known.start.checked_sub(1).filter(|_| lacks_older && !backwards));
-            Ok(Self { known, lacks_older, after, backwards, unseen_dust: None })
+            Ok(Self { known, lacks_older, after, backwards, unseen_dust: None, unmet: None })
         }
     }
 
     /// In a list of deposits. Those that were held where the index begins come first. Their keys mean something only with
     /// that beginning, so a cursor among them is `BEGINNING.KEY`.
     ///
-    /// Dust that the index never saw joins those when it is released, which it last was at the key `unseen_dust`. A reader
-    /// that was beyond them by then may have met it at another gateway, or not at all. So only one that has passed them
-    /// since can cross that key, and its cursor says so: `UNSEEN_DUST-0.KEY`. Among the deposits that pruning has kept,
-    /// which come after that dust, it is `BEGINNING-UNSEEN_DUST.KEY`.
+    /// Counted dust that the index never saw joins those when it is released, which it last was at the key `unseen_dust`,
+    /// or 0. That is `None` for a list by status, which has no old place for it. A reader that has passed them meets later
+    /// releases in their own place, at any gateway, since all its cursors say what it lacks: `RELEASED_AFTER-0-HELD_BY.KEY`.
+    /// Among the deposits that pruning has kept, which come after that dust, a cursor is `BEGINNING-UNSEEN_DUST.KEY`.
     pub fn of_deposits(view: &View, after: Option<&str>, unseen_dust: Option<u64>) -> Result<Self, Problem> {
-        let cursor = match after.and_then(|text| text.split_once('.')) {
-            None => Self::by_event(view, after, false)?,
-            Some((theirs, key)) if unseen_dust.is_some_and(|it| theirs == having_met(it)) => {
-                Self::by_event(view, Some(key), false)?
-            }
+        let origin = view.index.origin().unwrap_or(view.index.start().position);
+        let lacks_dust = |last: &u64| origin > Position(0) && (*last > 0 || view.state.has_counted_dust());
+        let own =
+            unseen_dust.filter(lacks_dust).map(|released_after| Unmet { held_by: origin, released_after });
+        let unseen_dust = unseen_dust.filter(|last| *last > 0);
+        let at_the_beginning =
+            |after| Ok(Self { after, unseen_dust, unmet: own, ..Self::by_event(view, None, false)? });
+        let Some(text) = after else { return at_the_beginning(None) };
+        let (unmet, key) = match text.split_once('.') {
+            None => (None, text),
             Some((theirs, key)) => {
-                theirs.splitn(3, '-').try_for_each(|position| number(view, position).map(drop))?;
-                let key = number(view, key)?;
-                let after = Some(
-                    (theirs == beginning(view, key, unseen_dust))
-                        .then_some(key)
-                        .ok_or_else(|| view.archived())?,
-                );
-                Self { after, ..Self::by_event(view, None, false)? }
+                let parts =
+                    theirs.splitn(3, '-').map(|part| number(view, part)).collect::<Result<Vec<_>, _>>()?;
+                match (&parts[..], number(view, key)?) {
+                    (&[released_after, 0, held_by], _) => {
+                        (Some(Unmet { held_by: Position(held_by), released_after }), key)
+                    }
+                    // Rules 4 wrote no `HELD_BY`.
+                    (&[release, 0], _) if Some(release) == unseen_dust => (own, key),
+                    (_, key) if theirs == beginning(view, key, unseen_dust) => {
+                        return at_the_beginning(Some(key));
+                    }
+                    _ => return Err(view.archived()),
+                }
             }
         };
-        if after.is_some_and(|text| !text.contains('.')) && cursor.after < unseen_dust {
-            return Err(view.archived());
-        }
-        Ok(Self { after: after.and(cursor.after), unseen_dust, ..cursor })
+        let cursor = Self { unseen_dust, unmet, ..Self::by_event(view, Some(key), false)? };
+        // A reader from a gateway that knew more may have met our unseen dust or not. And one that knew less has
+        // listed its own for other accounts than we do.
+        let may_have_met = cursor.after < unseen_dust && unmet.is_none_or(|it| it.held_by < origin);
+        let may_repeat =
+            unmet.is_some_and(|it| it.held_by != origin && cursor.after < Some(it.released_after));
+        if may_have_met || may_repeat { Err(view.archived()) } else { Ok(cursor) }
+    }
+
+    /// Whether this is the release of dust that the reader has not met in its old place.
+    pub fn is_unmet(&self, key: u64, record: &DepositRecord) -> bool {
+        self.unmet.zip(record.counted_in).is_some_and(|(unmet, counted_in)| {
+            record.release.is_some_and(|it| !it.is_old_place)
+                && counted_in <= unmet.held_by
+                && key > unmet.released_after
+        })
     }
 
     /// The page with the first `size` of these items, each of which comes with its key.
@@ -126,16 +158,21 @@ impl Cursor {
             Some(key) if *key < self.known.start => {
                 format!("{}.{key}", beginning(view, *key, self.unseen_dust))
             }
-            Some(key) => match self.unseen_dust.filter(|release| key < release) {
-                Some(release) => format!("{}.{key}", having_met(release)),
-                None => key.to_string(),
-            },
+            Some(key) => self.marked(*key),
             None if self.backwards => self.known.start.to_string(),
-            None => {
-                self.known.end.checked_sub(1).max(self.after).map_or(BEFORE_ALL.into(), |key| key.to_string())
-            }
+            None => self
+                .known
+                .end
+                .checked_sub(1)
+                .max(self.after)
+                .map_or(BEFORE_ALL.into(), |key| self.marked(key)),
         };
         Ok(view.page(items, next))
+    }
+
+    /// Earlier releases take the mark for a beginning that is not theirs.
+    fn marked(&self, key: u64) -> String {
+        self.unmet.map_or(key.to_string(), |it| format!("{}-0-{}.{key}", it.released_after, it.held_by))
     }
 }
 
@@ -146,11 +183,6 @@ fn beginning(view: &View, key: u64, unseen_dust: Option<u64>) -> String {
     let passed = unseen_dust.filter(|_| key >= unseen_dust_places().end);
     let met = passed.map(|release| format!("-{release}")).unwrap_or_default();
     view.index.origin().map_or(format!("{order}{start}"), |origin| format!("{order}{origin}-{start}{met}"))
-}
-
-/// Other gateways, and earlier releases, take this for a beginning that is not theirs.
-fn having_met(release: u64) -> String {
-    format!("{release}-0")
 }
 
 fn number(view: &View, text: &str) -> Result<u64, Problem> {

@@ -29,15 +29,21 @@ pub(super) async fn search(
 
 pub(super) fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Problem> {
     let (text, size, state) = (query.q.trim(), page_size(query.limit, DEFAULT_PAGE), &view.state);
-    let cursor = cursor(view, text.parse().ok(), query.after.as_deref())?;
+    let cursor = cursor(view, text, query.after.as_deref())?;
     let (after, mut found) = (cursor.after.unwrap_or(0), Vec::new());
     let after_event = after.max(Place::end_of(view.index.filed_after()).number());
     if let Ok(AccountName(account)) = text.parse() {
         // 64 hex digits can be either.
         if let Ok(txid) = text.parse() {
-            found = in_transaction(view, txid, after_event, size);
+            found = in_transaction(view, &cursor, txid, after_event, size);
             let deposits = view.index.deposits(DepositList::In(txid), after);
-            found.extend(show(view, deposits.filter(|(_, it)| it.is_listed(None, None))).take(size));
+            found.extend(
+                show(
+                    view,
+                    deposits.filter(|(key, it)| it.is_listed(None, None) || cursor.is_unmet(*key, it)),
+                )
+                .take(size),
+            );
             found.sort_by_key(|(number, _)| *number);
         }
         if found.is_empty() && query.after.is_none() && state.accounts().balance(&account).is_some() {
@@ -47,10 +53,10 @@ pub(super) fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Prob
             ));
         }
     } else if let Ok(id) = text.parse::<RequestId>() {
-        found.extend(mentions(view, id.as_bytes(), after_event).take(size));
+        found.extend(mentions(view, &cursor, id.as_bytes(), after_event).take(size));
     } else if let Some(script) = script_of(text, state.network()) {
         let older = show(view, held_at_the_start(view, &script, after));
-        found.extend(older.chain(mentions(view, script.as_bytes(), after_event)).take(size));
+        found.extend(older.chain(mentions(view, &cursor, script.as_bytes(), after_event)).take(size));
     } else {
         let detail = format!(
             "`q` is no whole txid, account, request id or address of the {} network",
@@ -66,23 +72,28 @@ pub(super) fn page(view: &View, query: &SearchQuery) -> Result<Page<Found>, Prob
 }
 
 /// A deposit that was held where the index begins keeps its place when it is released, so a search begins with those.
-fn cursor(view: &View, txid: Option<Txid>, after: Option<&str>) -> Result<Cursor, Problem> {
+fn cursor(view: &View, text: &str, after: Option<&str>) -> Result<Cursor, Problem> {
     if view.index.filed_after() > view.index.start().position {
         return Cursor::in_books(view, after);
     }
-    let first_unseen =
-        |txid| view.index.deposits(DepositList::In(txid), unseen_dust_places().start - 1).next();
-    let has_unseen = txid.and_then(first_unseen).is_some_and(|(at, _)| unseen_dust_places().contains(&at));
-    Cursor::of_deposits(view, after, view.index.last_unseen_dust(None).filter(|_| has_unseen))
+    let before = unseen_dust_places().start - 1;
+    let first = match text.parse() {
+        Ok(txid) => view.index.deposits(DepositList::In(txid), before).next(),
+        Err(_) => {
+            script_of(text, view.state.network()).and_then(|it| held_at_the_start(view, &it, before).next())
+        }
+    };
+    let has_unseen = first.is_some_and(|(at, _)| unseen_dust_places().contains(&at));
+    Cursor::of_deposits(view, after, view.index.last_unseen_dust(None).filter(|_| has_unseen).or(Some(0)))
 }
 
-/// Those that paid this script. Of dust that the index never saw, it does not know the address.
+/// Those that paid this script. Before rules 5, the release of dust that the index never saw did not name its address.
 fn held_at_the_start(view: &View, script: &Script, after: u64) -> impl Iterator<Item = (u64, DepositRecord)> {
     let (end, mut is_paid) = (Place::end_of(view.index.start().position).number(), BTreeMap::new());
     let older = view.index.deposits(DepositList::All, after).take_while(move |(number, _)| *number <= end);
-    older.filter(move |(number, DepositRecord { deposit, held, .. })| {
+    older.filter(move |(number, DepositRecord { deposit, held, counted_in, .. })| {
         let key = || view.state.epoch(deposit.epoch)?.group_key.at(deposit.number);
-        !unseen_dust_places().contains(number)
+        (counted_in.is_some() || !unseen_dust_places().contains(number))
             && *held != Some(HoldReason::Early)
             && *is_paid
                 .entry((deposit.epoch, deposit.number))
@@ -98,7 +109,7 @@ fn show(
     deposits.map(move |it| (it.0, Found::Deposit(funds::deposit(view, &releasable, it))))
 }
 
-fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, Found)> {
+fn mentions(view: &View, cursor: &Cursor, term: &[u8], after: u64) -> impl Iterator<Item = (u64, Found)> {
     let releasable = view.state.releasable();
     view.index.mentions(term, after).filter_map(move |(number, subject)| {
         let found = match subject {
@@ -107,11 +118,11 @@ fn mentions(view: &View, term: &[u8], after: u64) -> impl Iterator<Item = (u64, 
                 let (_, json) = view.index.events(Place::of_number(number - 1)).next()?;
                 Found::Event(serde_json::from_str(&json).expect("the store holds only what we wrote"))
             }
-            _ => Found::Deposit(funds::deposit(
-                view,
-                &releasable,
-                view.index.deposits(DepositList::All, number - 1).next()?,
-            )),
+            _ => {
+                let (key, record) = view.index.deposits(DepositList::All, number - 1).next()?;
+                (record.is_listed(None, None) || cursor.is_unmet(key, &record)).then_some(())?;
+                Found::Deposit(funds::deposit(view, &releasable, (key, record)))
+            }
         };
         Some((number, found))
     })
@@ -123,8 +134,8 @@ fn decided(view: &View, decision: Decision) -> Found {
 }
 
 /// At least the first `size` results for a txid of ours: its events and the withdrawals that it pays.
-fn in_transaction(view: &View, txid: Txid, after: u64, size: usize) -> Vec<(u64, Found)> {
-    let mut found: Vec<_> = mentions(view, txid.as_ref(), 0).collect();
+fn in_transaction(view: &View, cursor: &Cursor, txid: Txid, after: u64, size: usize) -> Vec<(u64, Found)> {
+    let mut found: Vec<_> = mentions(view, cursor, txid.as_ref(), 0).collect();
     if let Some((_, Found::Event(event))) = found.first()
         && let Some(payments) = event.fields.get("transaction").and_then(|it| it["payments"].as_array())
         && let Some(first) = payments.first().and_then(|payment| payment["sequence"].as_u64())

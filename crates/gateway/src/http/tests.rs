@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bitcoin::OutPoint;
-use client::api::{Deposit, DepositQuery, Found, Problem, SearchQuery};
+use client::api::{AccountName, Deposit, DepositQuery, Found, Problem, SearchQuery};
 use federation::{
     AddressNumber, Entry, Epoch, Event, Key, Params, Position, Request, State,
     addresses::opening_script,
@@ -12,11 +12,13 @@ use federation::{
     governance::Action,
 };
 use follower::Update;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use tempfile::TempDir;
 
 use super::{descriptors, reads::page_of_deposits, search};
 use crate::{
-    index::{Index, Start},
+    index::{Index, Place, Start},
     view::View,
     waits::WaitHistory,
     world::{BTC, World, hash_at, sats},
@@ -87,18 +89,13 @@ fn pay(world: &mut World, key: Key, amount: u64) -> OutPoint {
 }
 
 fn release_dust(world: &mut World, outpoint: OutPoint) {
-    let height = world.events.iter().find_map(|event| match event {
-        Event::DepositHeld { deposit, .. } if deposit.outpoint == outpoint => Some(deposit.height),
+    let held = world.events.iter().find_map(|event| match event {
+        Event::DepositHeld { deposit, .. } if deposit.outpoint == outpoint => Some(deposit.clone()),
         _ => None,
     });
-    let (height, account) = (height.unwrap(), world.account());
-    world.vote(Action::ReleaseDust(vec![Dust {
-        outpoint,
-        amount: sats(DUST),
-        epoch: Epoch(0),
-        height,
-        account,
-    }]));
+    let (federation::deposits::Deposit { amount, epoch, number, height, .. }, account) =
+        (held.unwrap(), world.account());
+    world.vote(Action::ReleaseDust(vec![Dust { outpoint, amount, epoch, number, height, account }]));
 }
 
 fn listed(view: &View, outpoint: OutPoint) -> Deposit {
@@ -132,25 +129,23 @@ fn prove_a_new_key(world: &mut World) -> Key {
     world.ceremony().key().unwrap().output_key().into()
 }
 
+/// Bug 481.
 #[test]
-fn descriptors_say_how_much_counted_dust_they_may_miss() {
+fn every_gateway_has_the_descriptor_of_counted_dust() {
     let (mut world, numbered) = flooded();
+    assert!(!covers(&Gateway::whole(&world).view(&world), numbered));
     let older = pay(&mut world, numbered, DUST);
     let (mut whole, mut restored) = (Gateway::whole(&world), Gateway::after(&world.state));
-    let (start, common) = (world.state.position(), world.state.active().unwrap().group_key);
-    pay(&mut world, common, DUST + 1);
-    let missed = |view: View| {
-        let all = descriptors::all(&view);
-        (all.uncovered, all.history_after)
-    };
-    let nothing = (Tally::default(), Position(0));
-    assert_eq!(missed(restored.view(&world)), (Tally { count: 1, amount: sats(DUST) }, start));
-    assert_eq!(missed(whole.view(&world)), nothing);
+    let start = world.state.position();
+    world.step();
+    whole.view(&world);
     whole.prune(start);
-    assert!(covers(&whole.view(&world), numbered));
-    assert_eq!(missed(whole.view(&world)), nothing);
+    let all = descriptors::all(&restored.view(&world));
+    assert!(covers(&restored.view(&world), numbered), "no descriptor covers it");
+    assert_eq!((all.uncovered, all.history_after), (Tally::default(), Position(0)));
+    assert_eq!(descriptors::all(&whole.view(&world)), all);
     release_dust(&mut world, older);
-    assert_eq!(missed(restored.view(&world)), nothing);
+    assert!(!covers(&restored.view(&world), numbered));
 }
 
 #[test]
@@ -198,17 +193,30 @@ fn a_search_finds_what_was_held_where_the_history_begins() {
         }
     }
     assert_eq!(find(&pruned, &address, None).unwrap().0, [true, true, false]);
-    assert_eq!(find(&restored, &address, None).unwrap().0, [true, false]);
-    assert_eq!(find(&restored, &counted.txid, Some(early.clone())).unwrap_err().code, "archived");
+    assert_eq!(find(&restored, &address, None).unwrap().0, [true, true, false]);
+    for view in [&pruned, &restored] {
+        assert_eq!(find(view, &counted.txid, Some(early.clone())).unwrap().0, [true]);
+        assert_eq!(find(view, &address, Some(early.clone())).unwrap().0, [true]);
+    }
     assert_eq!(find(&restored, &recorded.txid, Some(early)).unwrap().0, [false; 0]);
 }
 
+/// Bug 703.
 #[test]
 fn released_dust_keeps_the_number_of_its_address() {
     let (mut world, numbered) = flooded();
     let dust = pay(&mut world, numbered, DUST);
+    let restored = Gateway::after(&world.state);
     release_dust(&mut world, dust);
-    assert_eq!(listed(&Gateway::whole(&world).view(&world), dust).number, AddressNumber(1));
+    for mut gateway in [Gateway::whole(&world), restored] {
+        assert_eq!(listed(&gateway.view(&world), dust).number, AddressNumber(1));
+    }
+    let numbers = world.events.iter().filter_map(|event| match event {
+        Event::DepositReleased { deposit, .. } => Some(deposit.number),
+        Event::CoinLeft { coin, .. } if coin.outpoint == dust => Some(coin.number),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(numbers), [AddressNumber(1); 2]);
 }
 
 #[test]
@@ -237,9 +245,9 @@ fn a_cursor_among_the_deposits_that_pruning_kept_skips_no_released_dust() {
     assert_eq!(page(&view, Some(anew.next), 9).unwrap().items.len(), 1);
 }
 
+/// Bug 621.
 #[test]
-#[should_panic(expected = "the dust is skipped")]
-fn known_bug_621_a_restored_gateways_cursor_skips_no_released_dust_at_a_whole_one() {
+fn a_restored_gateways_cursor_skips_no_released_dust_at_a_whole_one() {
     let (mut world, numbered) = flooded();
     let dust = pay(&mut world, numbered, DUST);
     let restored = Gateway::after(&world.state).view(&world);
@@ -247,7 +255,76 @@ fn known_bug_621_a_restored_gateways_cursor_skips_no_released_dust_at_a_whole_on
     let query = DepositQuery { after: Some(page_of_deposits(&restored, &query, 9).unwrap().next), ..query };
     release_dust(&mut world, dust);
     let page = page_of_deposits(&Gateway::whole(&world).view(&world), &query, 9);
-    assert!(!page.is_ok_and(|it| it.items.is_empty()), "the dust is skipped");
+    assert_eq!(page.unwrap().items.len(), 1, "the dust is skipped");
+}
+
+/// Readers of every list take each page from any of three gateways, while dust is paid and released.
+#[test]
+fn a_reader_meets_each_released_deposit_once_at_whichever_gateways_it_reads() {
+    let (mut world, numbered) = flooded();
+    let (mut gateways, mut held, mut released) = (vec![Gateway::whole(&world)], Vec::new(), Vec::new());
+    let (mut rng, mut readers, mut before_its_history) =
+        (ChaCha20Rng::seed_from_u64(621), Vec::new(), vec![0]);
+    let (common, owner) = (world.state.active().unwrap().group_key, AccountName(world.account()));
+    let read = |view: &View, (query, met): &mut (DepositQuery, Vec<OutPoint>), size| {
+        let page =
+            page_of_deposits(view, query, size).inspect_err(|it| assert_eq!(it.code, "archived")).ok()?;
+        met.extend(page.items.iter().map(|it| OutPoint::new(it.txid, it.vout)));
+        query.after = Some(page.next);
+        Some(page.items.len())
+    };
+    for round in 0..24 {
+        held.push(pay(&mut world, if rng.r#gen() { numbered } else { common }, DUST));
+        if [5, 11].contains(&round) {
+            gateways.push(Gateway::after(&world.state));
+            before_its_history.push(released.len());
+        }
+        if round > 5 && rng.r#gen() {
+            released.push(held.swap_remove(rng.gen_range(0..held.len())));
+            release_dust(&mut world, released[released.len() - 1]);
+        }
+        let views = Vec::from_iter(gateways.iter_mut().map(|it| it.view(&world)));
+        for (home, view) in views.iter().enumerate() {
+            for account in [None, Some(owner)] {
+                let mut reader = (DepositQuery { account, ..DepositQuery::default() }, Vec::new());
+                read(view, &mut reader, if account.is_none() { MAX_RECORDED + 1 } else { 1 }).unwrap();
+                readers.push((home, reader));
+            }
+        }
+        for (_, reader) in &mut readers {
+            read(&views[rng.gen_range(0..views.len())], reader, rng.gen_range(1..4));
+        }
+    }
+    let views = Vec::from_iter(gateways.iter_mut().map(|it| it.view(&world)));
+    for (home, mut reader) in readers {
+        while [0, home].into_iter().find_map(|at| read(&views[at], &mut reader, 3)).expect("it cannot go on")
+            > 0
+        {}
+        let times = |dust| reader.1.iter().filter(|it| *it == dust).count();
+        let due = Vec::from_iter((0..released.len()).map(|at| usize::from(at >= before_its_history[home])));
+        assert_eq!(Vec::from_iter(released.iter().map(times)), due, "{:?}", reader.0);
+    }
+}
+
+/// The forms that rules 4 gave out.
+#[test]
+fn cursors_without_a_mark_go_on_or_are_refused_as_before() {
+    let (mut world, numbered) = flooded();
+    let dust = pay(&mut world, numbered, DUST);
+    let mut gateway = Gateway::after(&world.state);
+    let before = Place::end_of(world.state.position()).number();
+    let later = pay(&mut world, numbered, 5_000);
+    let page = |view: &View, after: String| {
+        let page = page_of_deposits(view, &DepositQuery { after: Some(after), ..DepositQuery::default() }, 9);
+        page.map(|it| Vec::from_iter(it.items.iter().map(|it| it.txid))).map_err(|it| it.code)
+    };
+    assert_eq!(page(&gateway.view(&world), before.to_string()), Ok(vec![later.txid]));
+    release_dust(&mut world, dust);
+    let view = gateway.view(&world);
+    let release = view.index.last_unseen_dust(None).unwrap();
+    assert_eq!(page(&view, format!("{release}-0.{before}")), Ok(vec![later.txid]));
+    assert_eq!(page(&view, before.to_string()), Err("archived".into()));
+    assert_eq!(page(&view, release.to_string()), Ok(vec![]));
 }
 
 #[test]

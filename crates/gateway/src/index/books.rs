@@ -119,9 +119,9 @@ impl Subject {
             Self::Transaction { transaction: Some(Named { txid }) } => vec![key(txid.as_ref())],
             // Its key may never have become that of its epoch.
             Self::DepositHeld { reason: HoldReason::Early, .. } => Vec::new(),
-            Self::DepositCredited { deposit } | Self::DepositHeld { deposit, .. } => {
-                Vec::from_iter(address(deposit))
-            }
+            Self::DepositCredited { deposit }
+            | Self::DepositHeld { deposit, .. }
+            | Self::DepositReleased { deposit, .. } => Vec::from_iter(address(deposit)),
             // It is in no list of deposits, so nothing else has its txid.
             Self::ReserveFunded { deposit } => {
                 address(deposit).into_iter().chain([key(deposit.outpoint.txid.as_ref())]).collect()

@@ -126,12 +126,12 @@ impl Snapshot {
         })
     }
 
-    /// The address that was paid by the deposit which this event has released. For dust that was only counted the event
-    /// does not tell, so it is unknown if the index never saw that dust.
+    /// The address that was paid by the deposit which this event has released. Before rules 5 the event did not tell for dust
+    /// that was only counted, so it is unknown if the index never saw that dust.
     pub fn address_of_released(&self, event: u64) -> Option<federation::AddressNumber> {
         let is_unseen = self.get(&[unseen_dust_of(None), event.to_be_bytes().into()].concat()).is_some();
-        let record = self.get(&DepositList::All.key(event)).filter(|_| !is_unseen)?;
-        Some(DepositRecord::decode(&record).deposit.number)
+        let record = DepositRecord::decode(&self.get(&DepositList::All.key(event))?);
+        (!is_unseen || record.counted_in.is_some()).then_some(record.deposit.number)
     }
 
     /// The number of the last event that has released dust which the index never saw, to this account or to any.

@@ -267,6 +267,8 @@ pub(crate) struct DepositRecord {
     pub deposit: Deposit,
     pub held: Option<HoldReason>,
     pub release: Option<Release>,
+    /// For dust that was only counted, once rules 5 or later have released it: the block that held it, or 0 if that is before the index.
+    pub counted_in: Option<Position>,
 }
 
 /// A released deposit has two records: one in its old place, and one in the place of its release.
@@ -278,16 +280,21 @@ pub(crate) struct Release {
 }
 
 impl DepositRecord {
-    /// The address's number comes last, since the records of rules 2 have none.
+    /// The last two come last, since the records of earlier rules lack them.
     pub(super) fn stored(&self) -> impl Serialize + use<> {
         let Deposit { outpoint, amount, fee, account, epoch, height, number } = self.deposit;
-        (outpoint, amount, fee, account, epoch, height, self.held, self.release, number)
+        (outpoint, amount, fee, account, epoch, height, self.held, self.release, number, self.counted_in)
     }
 
     pub(super) fn decode(stored: &[u8]) -> Self {
-        let (outpoint, amount, fee, account, epoch, height, held, release, number) =
-            decode(&[stored, &[0]].concat());
-        Self { deposit: Deposit { outpoint, amount, fee, account, epoch, height, number }, held, release }
+        let (outpoint, amount, fee, account, epoch, height, held, release, number, counted_in) =
+            decode(&[stored, &[0, 0]].concat());
+        Self {
+            deposit: Deposit { outpoint, amount, fee, account, epoch, height, number },
+            held,
+            release,
+            counted_in,
+        }
     }
 
     /// Whether a list with these filters has this record. A released deposit keeps its old place in a list that had it

@@ -31,15 +31,17 @@ impl<'a> Batch<'a> {
 
     /// Adds a block's events. `state` is the one after them.
     pub fn add_all(&mut self, events: &[Event], state: &State, last_unfiled: Place) -> Result<()> {
-        let added =
-            (0..).zip(events).map(|(index, event)| self.add(index, event)).collect::<Result<Vec<_>>>()?;
+        let added = (0..)
+            .zip(events)
+            .map(|(index, event)| self.add(index, event, events.get(index as usize + 1)))
+            .collect::<Result<Vec<_>>>()?;
         if self.get::<u64>(&Table::Unfiled.key(&[]))?.is_none() {
             self.put(Table::Unfiled.key(&[]), &last_unfiled.number());
         }
         self.file(added.into_iter().rev(), state, |account| Ok(state.accounts().balance(account)))
     }
 
-    fn add(&mut self, index: u32, event: &Event) -> Result<(u64, Stored)> {
+    fn add(&mut self, index: u32, event: &Event, next: Option<&Event>) -> Result<(u64, Stored)> {
         let number = Place { position: self.head.position, index }.number();
         let stored = match Decision::of(event, self.head.position, self.time) {
             Some(decision) => self.decide(decision, number),
@@ -60,7 +62,12 @@ impl<'a> Batch<'a> {
             Event::Resettled { txid, height } => self.put(resettled_key(txid), height),
             Event::DepositCredited { deposit } => self.add_deposit(number, deposit, None),
             Event::DepositHeld { deposit, reason } => self.add_deposit(number, deposit, Some(*reason)),
-            Event::DepositReleased { deposit, account } => self.release(number, deposit, *account)?,
+            Event::DepositReleased { deposit, account } => {
+                // Only the release of counted dust leaves its coin.
+                let was_counted =
+                    matches!(next, Some(Event::CoinLeft { coin, .. }) if coin.outpoint == deposit.outpoint);
+                self.release(number, deposit, *account, was_counted)?
+            }
             _ => {}
         }
         Ok((number, stored))
@@ -152,7 +159,10 @@ impl<'a> Batch<'a> {
     }
 
     pub fn add_deposit(&mut self, number: u64, deposit: &Deposit, held: Option<HoldReason>) {
-        self.put_deposit(number, &DepositRecord { deposit: deposit.clone(), held, release: None });
+        self.put_deposit(
+            number,
+            &DepositRecord { deposit: deposit.clone(), held, release: None, counted_in: None },
+        );
     }
 
     fn put_deposit(&mut self, number: u64, record: &DepositRecord) {
@@ -167,9 +177,9 @@ impl<'a> Batch<'a> {
         self.put(DepositList::All.key(number), &record.stored());
     }
 
-    fn release(&mut self, number: u64, deposit: &Deposit, account: Key) -> Result<()> {
+    fn release(&mut self, number: u64, deposit: &Deposit, account: Key, was_counted: bool) -> Result<()> {
         let key = held_number_key(&deposit.outpoint);
-        // The release of dust that was only counted does not name its address.
+        // For counted dust, the event has only the custodians' word for the address.
         let (old_number, named, address) = match self.get(&key)? {
             Some(old_number) => {
                 let held = self.bytes(&DepositList::All.key(old_number))?.expect("it has a number");
@@ -180,11 +190,17 @@ impl<'a> Batch<'a> {
         };
         self.changes.extend([(key, None), (DepositList::Held.key(old_number), None)]);
         self.changes.extend(named.map(|named| (DepositList::Of(named).key(old_number), None)));
+        let counted_in = was_counted.then(|| Place::of_number(old_number).position);
         for (number, is_old_place) in [(old_number, true), (number, false)] {
             let deposit = Deposit { account: Some(account), number: address, ..deposit.clone() };
             self.put_deposit(
                 number,
-                &DepositRecord { deposit, held: None, release: Some(Release { named, is_old_place }) },
+                &DepositRecord {
+                    deposit,
+                    held: None,
+                    release: Some(Release { named, is_old_place }),
+                    counted_in,
+                },
             );
         }
         Ok(())

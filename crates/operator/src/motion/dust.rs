@@ -27,21 +27,25 @@ pub(super) async fn look_up(gateways: &Client, outpoint: OutPoint, account: Opti
             );
             ensure!(!page.items.is_empty(), Objection::NotHeld(outpoint));
             if let Some(found) = page.items.iter().find(|deposit| deposit.vout == outpoint.vout) {
-                return Ok((found.amount, found.epoch, found.height, found.account));
+                return Ok((found.amount, found.epoch, found.number, found.height, found.account));
             }
             query.after = Some(page.next);
         }
     };
-    let (amount, epoch, height, named) = unanimous(ask_each(gateways, find).await, |it| *it)?[0];
+    let (amount, epoch, number, height, named) = unanimous(ask_each(gateways, find).await, |it| *it)?[0];
     let account = account.or(named).with_context(|| format!("{outpoint} has no memo: give --account"))?;
-    Ok(Dust { outpoint, amount, epoch, height, account })
+    Ok(Dust { outpoint, amount, epoch, number, height, account })
 }
 
 /// Fails unless the gateways list each of these as it is stated.
 pub async fn check_dust(gateways: &Client, stated: &[Dust]) -> Result<String> {
     for dust in stated {
         let listed = look_up(gateways, dust.outpoint, Some(dust.account)).await?;
-        ensure!(listed == *dust, "the gateways list {} with another amount, epoch or height", dust.outpoint);
+        ensure!(
+            listed == *dust,
+            "the gateways list {} with another amount, address or height",
+            dust.outpoint
+        );
     }
     Ok("the gateways list each as the motion states it".into())
 }

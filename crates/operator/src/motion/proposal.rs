@@ -200,6 +200,7 @@ pub(super) fn describe(motion: &Motion) -> String {
             format!("Credit all late deposits up to block {height} to the accounts that they name")
         }
         Action::ReleaseDust(all) => format!("Credit held dust: {}", all.len()),
+        Action::ReleaseUnnumberedDust(all) => format!("Credit held dust: {}", all.len()),
         Action::Forfeit { epoch } => {
             format!("Give up the key of epoch {epoch}, and all deposits to it, for good")
         }

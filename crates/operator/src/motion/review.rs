@@ -130,7 +130,7 @@ fn facts(state: &State, action: &Action) -> Option<Vec<String>> {
                 format!("It also covers those in the next {} blocks.", height.since(settled)),
             ]
         }
-        Action::ReleaseDust(_) => {
+        Action::ReleaseDust(_) | Action::ReleaseUnnumberedDust(_) => {
             vec!["The log takes your word for these. `custody motion check` compares them with your gateway's list.".into()]
         }
         Action::Pass { txid } => {

@@ -98,12 +98,12 @@ async fn a_list_is_not_called_whole_because_a_whole_gateway_gave_its_last_page()
 async fn numbers_of_released_dust() -> Result<Vec<(AddressNumber, Option<AddressNumber>)>> {
     let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await?;
     let account = bank.devnet.depositors()?.account(1);
-    let (_, Deposit { txid, vout, amount, epoch, height, .. }) =
+    let (_, Deposit { txid, vout, amount, epoch, number, height, .. }) =
         pay_counted_dust(&bank, AccountName(account)).await?;
     restore_g2(&bank).await?;
     let outpoint = bitcoin::OutPoint::new(txid, vout);
     bank.recorder.wait_for("it to season", |it| it.is_dust_releasable(&outpoint, epoch, height)).await?;
-    let dust = federation::dust::Dust { outpoint, amount, epoch, height, account };
+    let dust = federation::dust::Dust { outpoint, amount, epoch, number, height, account };
     bank.devnet.vote(federation::governance::Action::ReleaseDust(vec![dust])).await?;
     let mut numbers = Vec::new();
     for gateway in [bank.level(0).await?, bank.level(1).await?] {
@@ -118,17 +118,9 @@ async fn numbers_of_released_dust() -> Result<Vec<(AddressNumber, Option<Address
 
 /// Bug 703.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_statement_gives_released_dust_its_own_number_or_none() -> Result<()> {
-    let (numbers, own) = (numbers_of_released_dust().await?, AddressNumber(1));
-    assert_eq!((numbers[0], numbers[1].1), ((own, Some(own)), None));
+async fn every_list_and_statement_gives_released_dust_its_own_number() -> Result<()> {
+    assert_eq!(numbers_of_released_dust().await?, [(AddressNumber(1), Some(AddressNumber(1))); 2]);
     Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it lists the common address")]
-async fn known_bug_703_a_restored_gateway_lists_no_wrong_number_for_released_dust() {
-    let numbers = numbers_of_released_dust().await.unwrap();
-    assert_ne!(numbers[1].0, AddressNumber(0), "it lists the common address");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -211,7 +203,11 @@ async fn a_restored_gateway_repeats_and_skips_no_dust_that_is_released() -> Resu
         assert_eq!(whole.deposits(query).await?.items.len(), count, "{query:?}");
     }
     assert_eq!(restored.deposits(credited).await?.items.len(), 1);
-    for query in [&begun_there, all, by_txid, by_account] {
+    for gateway in [whole, restored] {
+        let items = gateway.deposits(&begun_there).await?.items;
+        assert_eq!(Vec::from_iter(items.iter().map(|it| (it.txid, it.released))), [(dust.txid, true)]);
+    }
+    for query in [all, by_txid, by_account] {
         assert!(restored.deposits(query).await.is_err_and(|error| error.is_archived()), "{query:?}");
     }
     let in_short_pages = DepositQuery { limit: Some(1), ..Default::default() };
@@ -233,17 +229,12 @@ async fn the_descriptors_cover_counted_dust() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn descriptors_that_may_miss_older_dust_are_not_called_whole() -> Result<()> {
+async fn a_restored_gateways_descriptors_cover_older_dust() -> Result<()> {
     let bank = Bank::open(Options::quick().with("snapshot_interval", 200)).await?;
     let (key, _) = pay_counted_dust(&bank, AccountName(bank.devnet.depositors()?.account(1))).await?;
     restore_g2(&bank).await?;
-    let uncovered =
-        eventually("descriptors", async || bank.gateways[1].descriptors().await.ok()).await?.uncovered;
-    assert_eq!((uncovered.count, uncovered.amount), (1, Amount::from_sat(330)));
-    let list = async |gateways| run(&bank, gateways, "list descriptors").await.ok();
-    assert!(eventually("a list", async || list(&["g2"]).await).await?.contains("INCOMPLETE"));
-    let whole = async || list(&["g2", "g1"]).await.filter(|it| !it.contains("INCOMPLETE"));
-    assert!(eventually("a whole list", whole).await?.contains(&format!("rawtr({key})")));
+    let list = eventually("a list", async || run(&bank, &["g2"], "list descriptors").await.ok()).await?;
+    assert!(list.contains(&format!("rawtr({key})")) && !list.contains("INCOMPLETE"), "{list}");
     Ok(())
 }
 
