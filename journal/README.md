@@ -187,3 +187,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 115 | [What this round's fixes cost](115-what-the-fixes-cost.md) | A handover takes as long as before, with 5% more memory. Sponsors pay half as much again in a spike on a fast ledger. | Yes |
 | 116 | [The last check of rules 4](116-the-last-check.md) | Of 22 runs, 21 held and one failed by its script. Of the outside testers' 84 scripts, 8 still show their bugs. | Yes |
 | 160 | [Where counted dust lies](160-where-counted-dust-lies.md) | The state notes its addresses, a release names its number, and a cursor says what its reader lacks. | Yes |
+| 120 | [Naming early payments](120-naming-early-payments.md) | Members name mined payments to unopened addresses by their txids, and no opening claims those. | Yes |

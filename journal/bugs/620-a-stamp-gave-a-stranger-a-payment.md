@@ -1,6 +1,6 @@
 # 620. A block that was stamped ahead gave a stranger a reported payment
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** a tester of the fixes (XG1).
 
@@ -8,10 +8,8 @@
 
 **Cause.** The fix of [550](550-a-replaced-block-held-a-deposit.md) took any block with a later stamp for a replacement, however far below the tip.
 
-**Fix.** The stamp counts only at the height of the opening's tip.
+**Fix.** No stamp counts. Members [name early payments](../120-naming-early-payments.md) by their txids.
 
-**Left.** While a block that is stamped ahead is the members' tip, a stranger can still take such a payment in it. And a sound payment is held again, until custodians release it, if a reorganisation puts it below the opening's tip. That case of 550's test is now expected to fail: a held deposit can be released, and a taken one cannot be returned. To tell these cases apart, reports must name shallow blocks by their hashes.
+**Tests.** `a_stamp_gives_a_stranger_no_payment`, and `a_payment_that_follows_its_opening_is_credited_however_many_blocks_are_replaced`.
 
-**Test.** `a_stamp_gives_a_stranger_no_payment_below_the_tip`. Two `known_bug_620_…` tests show what is left.
-
-**Cost.** A reorganisation of two blocks can have a deposit to a new address held.
+**Cost.** An opening that comes while members have seen a block and not yet read it claims nothing up to that height. If that very block is then replaced by one with the owner's payment, that is held until custodians release it.

@@ -268,8 +268,9 @@ def report(reader):
     attestation = {"attests": attests, "rules": reader.leb128(), "fingerprint": reader.take(4)}
     _stuck = many(reader, lambda _: (reader.leb128(), reader.leb128()))
     sheet = reader.leb128() and reader.take(16)
-    _unable, _replacement = many(reader, lambda _: reader.leb128()), many(reader, counted)
+    unable, _replacement = many(reader, lambda _: reader.leb128()), many(reader, counted)
     seen = {"tip": tip, "fee_rate": fee_rate, "epochs": epochs}
+    seen["names"] = [f"{number - 2**63:015x}" for number in unable if number >= 2**63]
     return {"kind": "report", "blocks": list(stamps), "stamps": stamps, **seen, **attestation, "sheet": sheet}
 
 

@@ -196,7 +196,7 @@ class Facts(Record):
         """What each settled deposit's fate must be, from the chain alone."""
         deposits, take_memos = [], {script for script, number in self.number_of.items() if not number}
         owner_of = {each["sequence"]: each["address"] for each in self.openings}
-        tips = self.happened("opening_tip")
+        openings = memos.Openings(self.events, self.entries["report"])
         for height, transaction in self.mined:
             if height not in self.settled_at or self.is_ours(transaction):
                 continue
@@ -205,7 +205,7 @@ class Facts(Record):
                 if not (epoch := self.epoch_of.get(script)):
                     continue
                 number = self.number_of[script]
-                owner = owner_of.get(number) if memos.follows_opening(tips, number, height, self.stamp_at(height)) else None
+                owner = owner_of.get(number) if openings.follows_opening(number, transaction.txid, height) else None
                 memo, unowned = (owner, "no_memo") if number else owners[vout]
                 reason = self.hold_reason(transaction, vout, height, memo, unowned)
                 if reason or memo != "reserve":
@@ -311,6 +311,11 @@ class Facts(Record):
             changes[self.planned_at.get(txid, 0)] -= self.fee(transaction) + HOOK[0]
         for event in self.happened("coin_left"):
             changes[event["position"]] -= event["coin"]["amount"]
+        for event in self.happened("move_abandoned"):
+            # Its cost was charged above only if the ledger took it.
+            plan = next(plan for plan in self.plans if plan["txid"] == event["txid"])
+            changes[self.planned_at[plan["txid"]]] -= 0 if plan["txid"] in self.taken else plan["fee"] + HOOK[0]
+            changes[event["position"]] += plan["fee"] + HOOK[0]
         return changes
 
     def balance_before(self, account, place):

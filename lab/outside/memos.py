@@ -1,6 +1,7 @@
 """Whose deposit an output is, as docs/protocol.md says."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
+from typing import Any
 
 FIELD = 2**256 - 2**32 - 977
 UNOWNED = ("no_memo", "ambiguous", "bad_memo")
@@ -35,7 +36,30 @@ def owners(scripts: Sequence[bytes], ours: Container[bytes]) -> dict[int, tuple[
     return dict.fromkeys(places, (None, "ambiguous"))
 
 
-def follows_opening(tips: Sequence[dict], number: int, height: int, stamp: int) -> bool:
-    """Whether a block is higher than an address's `opening_tip`, or as high and later. Only then does the owner get its payments."""
-    event = next((event for event in reversed(tips) if event["number"] <= number), None)
-    return event is None or (height, stamp) > (event["tip"], event["time_s"])
+class Openings:
+    """Which payments an opening claims. Events say what came before it, and are believed only as far as reports bear them out."""
+
+    def __init__(self, events: Iterable[dict], reports: Iterable[Any]) -> None:
+        self.tips: dict[int, int] = {}
+        self.early: dict[str, int] = {}
+        waiting = sorted(reports, key=lambda report: -report.position)
+        names: set[str] = set()
+        highest = settled = tip = 0
+        for event in events:
+            while waiting and waiting[-1].position < event["position"] + (event["type"] == "paid_early"):
+                report = waiting.pop()
+                highest = max(highest, report.tip)
+                names.update(report.names)
+            match event["type"]:
+                case "block_settled" | "resumed":
+                    settled = event["height"]
+                case "opening_tip":
+                    tip = min(event["tip"], highest)
+                case "paid_early" if event["txid_prefix"] in names:
+                    self.early.setdefault(event["txid_prefix"], len(self.tips))
+                case "address_opened":
+                    self.tips[event["number"]] = max(tip, settled)
+
+    def follows_opening(self, number: int, txid: str, height: int) -> bool:
+        """Whether a payment to this number, in a block of this height, is its owner's."""
+        return height > self.tips.get(number, height) and number <= self.early.get(txid[:15], number)

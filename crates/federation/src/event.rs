@@ -181,7 +181,7 @@ pub enum Event {
         fee: Amount,
     },
     /// Addresses from this `number` on are opened at this `tip`. A payment to one of them is held unless its block is higher,
-    /// or is at that very height and stamped after `time_s`.
+    /// or is at that very height and stamped after `time_s`. From rules 5 on, no stamp is after that.
     OpeningTip { number: crate::AddressNumber, tip: Height, time_s: u64 },
 
     /// The members of epoch `holders` are to reshare a retired epoch's key to those of epoch `heirs`.
@@ -206,6 +206,10 @@ pub enum Event {
         #[schema(value_type = u64)]
         refund: Amount,
     },
+
+    /// Members have seen a transaction mined that pays an unopened address. Its txid starts with these 15 digits.
+    /// What it pays to a number above `opened` is held, whoever opens that, and in whichever block it settles.
+    PaidEarly { txid_prefix: String, opened: crate::AddressNumber },
 }
 
 impl Event {

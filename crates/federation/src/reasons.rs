@@ -58,7 +58,7 @@ pub enum Deferral {
     AwaitingSignatures,
     #[error("the ledger asks more than `max_fee_rate`, so no payout would be mined")]
     FeesTooHigh,
-    #[error("no more addresses can be opened until the members have agreed on another ledger block")]
+    #[error("no more addresses can be opened until the members have reported on the ledger again")]
     AwaitingBlock,
 }
 

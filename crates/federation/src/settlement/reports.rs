@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{MAX_NOTES, Summary, Watched};
 use crate::{
     Committee, Epoch, FeeRate, Height, Key, PlanNumber, Position, State, Uptime, attestation::Attestation,
-    sheets::SheetName, units::median,
+    early::MAX_NAMES, sheets::SheetName, units::median,
 };
 
 /// The most blocks that one report votes on.
@@ -67,7 +67,7 @@ pub struct Report {
     /// The sheet that its state wanted named: [`State::sheet_for`].
     pub sheet: Option<SheetName>,
     /// Its unretired epochs that cannot count on it now: it lacks its share, the other members do not reach it, or its
-    /// ledger node does not keep up. [Notes](super::Troubles) follow them.
+    /// ledger node does not keep up. [Notes](super::Troubles) follow them, and then [names](crate::early).
     pub unable: Vec<Epoch>,
     /// The block that its node has at the agreed height, however shallow, if that is not the agreed one. No rule reads
     /// this: it shows other members whether their own nodes have followed a reorganisation, or have strayed.
@@ -118,7 +118,7 @@ impl State {
     pub(crate) fn take_report(&mut self, author: &Key, report: &Report) {
         let plausible = report.position < self.position
             && report.blocks.len() <= MAX_REPORT_BLOCKS
-            && report.unable.len() <= self.epochs().count() + MAX_NOTES
+            && report.unable.len() <= self.epochs().count() + MAX_NOTES + MAX_NAMES
             && is_well_formed(&report.stuck);
         if plausible && self.is_serving(author) && !self.is_stale_report(author, report) {
             self.wake_if_early(author, report);
@@ -130,7 +130,7 @@ impl State {
         }
     }
 
-    fn reports_of<'a>(&'a self, committee: &'a Committee) -> impl Iterator<Item = &'a Report> {
+    pub(crate) fn reports_of<'a>(&'a self, committee: &'a Committee) -> impl Iterator<Item = &'a Report> {
         committee.members.iter().filter_map(|card| self.heard(&card.identity)).map(|heard| &*heard.report)
     }
 
@@ -159,9 +159,6 @@ impl State {
         let relayed = median(reports.iter().map(|report| report.relayed));
         self.settlement.stuck = tally_stuck(&reports);
         if let (Some(tip), Some(relayed)) = (tip, relayed) {
-            if tip != self.tip() {
-                self.opening_tips.tip_since = self.now;
-            }
             self.settlement.observe(tip, estimates, committee);
             self.mark_relayed(relayed);
         }

@@ -8,8 +8,9 @@ use federation::{
     AddressNumber, Epoch, Event, Key, Params, Request, Statement,
     addresses::opening_script,
     deposits::HoldReason,
+    early::{MAX_NAMES, name_of},
     governance::Action,
-    settlement::Memo,
+    settlement::{Memo, Report},
     withdrawals::{Deferral, Refusal},
 };
 
@@ -219,15 +220,10 @@ fn paid_across_a_reorganisation(depth: usize) -> (u64, Vec<(u64, HoldReason)>) {
 }
 
 #[test]
-fn a_payment_that_follows_its_opening_is_credited_in_a_block_that_replaces_the_tip() {
-    assert_eq!(paid_across_a_reorganisation(1), (50_000, vec![(60_000, HoldReason::NoMemo)]));
-}
-
-/// The log sees the same as for an old block that is stamped ahead.
-#[test]
-#[should_panic(expected = "it is held")]
-fn known_bug_620_a_payment_that_follows_its_opening_is_credited_below_the_old_tip() {
-    assert_eq!(paid_across_a_reorganisation(5), (50_000, vec![(60_000, HoldReason::NoMemo)]), "it is held");
+fn a_payment_that_follows_its_opening_is_credited_however_many_blocks_are_replaced() {
+    for depth in [1, 2, 5] {
+        assert_eq!(paid_across_a_reorganisation(depth), (50_000, vec![(60_000, HoldReason::NoMemo)]));
+    }
 }
 
 /// What a stranger gets who opens a number once a payment to it has this many confirmations, in a block stamped a minute ahead.
@@ -244,14 +240,91 @@ fn taken_from_a_block_stamped_ahead(confirmations: u64) -> u64 {
 }
 
 #[test]
-fn a_stamp_gives_a_stranger_no_payment_below_the_tip() {
-    assert_eq!([2, 5].map(taken_from_a_block_stamped_ahead), [0, 0]);
+fn a_stamp_gives_a_stranger_no_payment() {
+    assert_eq!([1, 2, 5].map(taken_from_a_block_stamped_ahead), [0, 0, 0]);
 }
 
 #[test]
-#[should_panic(expected = "a stranger has it")]
-fn known_bug_620_a_stamp_gives_a_stranger_no_payment_in_the_tip() {
-    assert_eq!(taken_from_a_block_stamped_ahead(1), 0, "a stranger has it");
+fn a_payment_that_is_mined_again_after_an_opening_goes_to_no_stranger() {
+    let mut world = world();
+    let owner = open(&mut world);
+    let to = |number, amount| TxOut { value: sats(amount), script_pubkey: script(&world, 0, number) };
+    world.send(vec![to(1, 40_000), to(2, 50_000)]);
+    world.advance(1);
+    let lost = world.reorganise(1);
+    world.advance(200);
+    let thief = open(&mut world);
+    world.state = world.state.restore(&world.state.snapshot()).unwrap();
+    world.mine_these(lost);
+    world.settle();
+    assert_eq!((world.balance(owner), world.balance(thief)), (40_000, 0));
+    assert_eq!((held(&world), world.state.named_count()), (vec![(50_000, HoldReason::NoMemo)], 0));
+}
+
+#[test]
+fn after_an_outage_of_the_log_or_the_members_nothing_is_opened_until_they_report() {
+    let outages: [fn(&mut World); 2] = [|it| drop(it.step_by(3_600_000)), |it| it.wait(16_000)];
+    for outage in outages {
+        let mut world = world();
+        world.pay(&script(&world, 0, 1), &[50_000], None);
+        (0..3).for_each(|_| world.mine());
+        outage(&mut world);
+        let (_, thief) = world.stranger();
+        let request = opening(&mut world, &thief);
+        assert!(matches!(world.ask(&request), Some(Event::Deferred { reason: Deferral::AwaitingBlock, .. })));
+        world.report();
+        assert!(matches!(world.ask(&request), Some(Event::AddressOpened { .. })));
+        world.settle();
+        assert_eq!((world.balance(thief), held(&world)), (0, vec![(50_000, HoldReason::NoMemo)]));
+    }
+}
+
+#[test]
+fn a_payment_that_members_have_yet_to_name_is_held_by_its_height() {
+    for is_flood in [false, true] {
+        let mut world = world();
+        for _ in 0..if is_flood { MAX_NAMES } else { 0 } {
+            world.pay(&script(&world, 0, 2), &[60_000], None);
+        }
+        world.pay(&script(&world, 0, 1), &[50_000], None);
+        world.mine();
+        let mut report = world.honest_report();
+        if !is_flood {
+            // Their nodes have the block, and they have not read it.
+            (report.blocks, report.unable) = Default::default();
+        }
+        (0..4).for_each(|member| world.say(member, Statement::Report(report.clone())));
+        world.step();
+        assert_eq!(world.state.named_count(), if is_flood { MAX_NAMES } else { 0 });
+        let thief = open(&mut world);
+        world.settle();
+        assert_eq!((world.balance(thief), held(&world)[0]), (0, (50_000, HoldReason::NoMemo)));
+    }
+}
+
+#[test]
+fn liars_record_no_name_and_hold_no_sound_payment_and_a_lost_name_is_forgotten() {
+    let mut world = world();
+    let owner = open(&mut world);
+    let sound = world.pay(&script(&world, 0, 1), &[50_000], None);
+    let name = Epoch((1 << 63) + name_of(&sound.txid));
+    for (members, recorded) in [(0..1, 0), (0..4, 1)] {
+        let report = Report { unable: vec![name; 2], ..world.honest_report() };
+        members.for_each(|member| world.say(member, Statement::Report(report.clone())));
+        world.step();
+        assert_eq!(world.state.named_count(), recorded);
+    }
+    world.settle();
+    assert_eq!(world.balance(owner), 50_000);
+
+    world.pay(&script(&world, 0, 2), &[50_000], None);
+    world.advance(1);
+    world.reorganise(1);
+    for (blocks, recorded) in [(2_000, 1), (200, 0)] {
+        (0..blocks).for_each(|_| world.mine());
+        (0..blocks / 32 + 1).for_each(|_| world.report());
+        assert_eq!(world.state.named_count(), recorded);
+    }
 }
 
 /// The log, and so any rule, sees the same as when an owner opens an address and then pays it.

@@ -319,6 +319,17 @@ impl World {
         scan(&self.chain[height.0 as usize - 1], height, &self.state.watchlist(self.state.watched_at(height)))
     }
 
+    fn unsettled_chunks(&self) -> Vec<Chunk> {
+        let heights = (self.state.settled_height().0 + 1..=self.tip().0).take(2 * MAX_REPORT_BLOCKS);
+        // Scanning is slow, and few tests pay any other address than a key's own.
+        let own = Vec::from_iter(self.state.epochs().map(|it| it.group_key.script()));
+        let may_be_numbered = |height: &u64| {
+            let mut outputs = self.chain[*height as usize - 1].txdata.iter().flat_map(|tx| &tx.output);
+            outputs.any(|it| it.script_pubkey.is_p2tr() && !own.contains(&it.script_pubkey))
+        };
+        heights.filter(may_be_numbered).flat_map(|height| self.scan(Height(height)).1).collect()
+    }
+
     fn sight(&self, flight: &Flight) -> Sighting {
         let planned = &flight.planned;
         let is_it = |tx: &Transaction| tx.input[0].previous_output == planned.inputs[0].outpoint;
@@ -359,7 +370,7 @@ impl World {
             lost: state.agreed_hash().filter(|agreed| ours.is_some_and(|ours| ours != *agreed)),
             attestation: state.attestation(),
             sheet: state.wanted_sheet(),
-            unable: Vec::new(),
+            unable: state.names_for(self.unsettled_chunks().iter().flat_map(|chunk| &chunk.outputs)),
             replacement: None,
         }
     }

@@ -463,3 +463,23 @@ fn on_a_slow_ledger_idle_members_report_once_a_sheet_and_still_miss_one_that_goe
     world.run_for(ms(40_000));
     assert!(world.state.is_idle() && present(&world) == 3, "an absent member keeps the others awake");
 }
+
+#[test]
+fn members_name_every_shallow_payment_to_an_unopened_address_and_then_stop() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    let key = world.state.active().unwrap().group_key.at(federation::AddressNumber(1)).unwrap();
+    let payment = bitcoin::TxOut { value: bitcoin::Amount::from_sat(50_000), script_pubkey: key.script() };
+    let count = 2 * federation::early::MAX_NAMES + 1;
+    for serial in 0..count as u64 {
+        world.ledger.pay(world.now_us() + serial, vec![payment.clone()], world.now_us()).unwrap();
+    }
+    drop(world.ledger.mine(world.now_us()));
+    world.run_until("the names", |world| world.state.named_count() == count);
+    world.run_for(ms(world.state.params().presence_ms / 2));
+    let report = &world.state.heard(&world.net.nodes[0].card.identity).unwrap().report;
+    assert_eq!((report.names().count(), world.state.held_deposits().count()), (0, 0));
+    drop(world.ledger.mine(world.now_us()));
+    world.run_until("their settlement", |world| world.state.held_deposits().count() == count);
+    assert_eq!(world.state.named_count(), 0);
+}

@@ -52,7 +52,7 @@ fn cost(transaction: &Planned) -> i64 {
 pub(crate) fn books(history: &History) -> Vec<Books> {
     let opening = history.opening.total().to_sat() as i64;
     let mut all = vec![Books { balances: opening, reserve: -opening }];
-    let mut prepaid = HashMap::new();
+    let (mut prepaid, mut costs) = (HashMap::new(), HashMap::new());
     let sats = |amount: Amount| amount.to_sat() as i64;
     for (_, event) in history.events() {
         let (balances, reserve) = match event {
@@ -68,8 +68,13 @@ pub(crate) fn books(history: &History) -> Vec<Books> {
             Event::Accepted { request, fee, .. } => (-sats(request.amount) - sats(*fee), sats(*fee)),
             Event::Disbursed { amount, .. } => (sats(*amount), -sats(*amount)),
             Event::Transferred { fee, .. } | Event::AddressOpened { fee, .. } => (-sats(*fee), sats(*fee)),
-            Event::Planned { transaction } => (0, -cost(transaction)),
+            Event::Planned { transaction } => {
+                costs.extend(transaction.is_best_effort().then(|| (transaction.txid, cost(transaction))));
+                (0, -cost(transaction))
+            }
             Event::CoinLeft { coin, .. } => (0, -sats(coin.amount)),
+            // What the move was planned to cost comes back once, whatever the event says.
+            Event::MoveAbandoned { txid, .. } => (0, costs.remove(txid).unwrap_or(0)),
             _ => (0, 0),
         };
         let last = all[all.len() - 1];

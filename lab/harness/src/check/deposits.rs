@@ -318,7 +318,7 @@ fn check_chain(history: &History, ledger: &Ledger, terms: &Terms, log: &Log, fou
                 let number = watched_number(vout).filter(|number| *number > 0)?;
                 let (place, height) =
                     claim_to(vout).map_or((place, height), |it| (it.place, it.deposit.height));
-                let owner = openings.owner(number, place, height);
+                let owner = openings.owner(number, &txid, place, height);
                 Some((vout, owner.map_or(Fate::Held(HoldReason::NoMemo), Fate::Credited)))
             });
             for (vout, owner) in
@@ -346,7 +346,8 @@ fn check_chain(history: &History, ledger: &Ledger, terms: &Terms, log: &Log, fou
                 } else if address.is_some_and(|it| {
                     it.number != claim.deposit.number.0
                         || it.number > 0
-                            && openings.owner(it.number, claim.place, decided_at) != claim.deposit.account
+                            && openings.owner(it.number, &txid, claim.place, decided_at)
+                                != claim.deposit.account
                 }) {
                     found.push(format!(
                         "deposit {coin} is taken for a payment to another address: {:?}",

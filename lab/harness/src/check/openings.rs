@@ -1,19 +1,19 @@
 //! Who owns each numbered address, and from which ledger block on a payment to it must be found.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use bitcoin::BlockHash;
-use federation::{Body, Event, Height, Key, Statement};
+use bitcoin::{BlockHash, Txid};
+use federation::{Body, Event, Height, Key, Statement, early::name_of};
 
 use super::terms::Terms;
 use crate::History;
 
 #[derive(Default)]
 pub(super) struct Openings {
-    /// By number from 1: the place of the opening among the log's events, the log's tip and second then, and the owner.
-    owners: Vec<(usize, (Height, u64), Key)>,
-    /// The stamp of each block that has settled, by its height and the place of that event.
-    stamps: BTreeMap<(Height, usize), u64>,
+    /// By number from 1: the place of the opening among the log's events, the last block that it claims nothing of, and the owner.
+    owners: Vec<(usize, Height, Key)>,
+    /// For each transaction that the log has called early, by its name: how many numbers were open then.
+    early: BTreeMap<u64, usize>,
     /// The last number that was watched before anyone voted on each block. A block is mined before it is voted on, so
     /// this covers every address that was open when it was paid.
     by_block: HashMap<BlockHash, u32>,
@@ -27,11 +27,10 @@ impl Openings {
             (Self::default(), history.genesis.charter.params.address_step as u32, 0..);
         // No payment is held for a tip that no member has seen.
         let mut highest_tip = history.genesis.charter.params.start_height;
-        let (mut opened_at, mut step) = ((highest_tip, 0), watched);
-        let (mut now_s, mut stamps) = (0, HashMap::new());
-        stamps.extend(history.chain.iter().map(|block| (block.block_hash(), block.header.time)));
+        let (mut opened_at, mut settled, mut step) = (highest_tip, highest_tip, watched);
+        // Nor for a transaction that none has named.
+        let mut names = HashSet::new();
         for block in &history.log {
-            now_s = now_s.max(block.stamp_us / 1_000_000);
             let before = std::mem::replace(&mut step, terms.at(block.position).address_step as u32);
             watched += step.saturating_sub(before);
             for entry in &block.entries {
@@ -42,15 +41,21 @@ impl Openings {
                 highest_tip = highest_tip.max(report.observation.tip);
                 for vote in &report.blocks {
                     openings.by_block.entry(vote.hash).or_insert(watched);
-                    stamps.entry(vote.hash).or_insert(vote.time_s);
                 }
+                names.extend(report.names());
             }
             for (event, place) in block.events.iter().zip(&mut places) {
                 match event {
-                    Event::OpeningTip { tip, time_s, .. } => opened_at = (highest_tip.min(*tip), *time_s),
+                    Event::OpeningTip { tip, .. } => opened_at = highest_tip.min(*tip),
+                    Event::PaidEarly { txid_prefix, .. } => {
+                        let name = u64::from_str_radix(txid_prefix, 16).ok().filter(|it| names.contains(it));
+                        if let Some(name) = name {
+                            openings.early.entry(name).or_insert(openings.owners.len());
+                        }
+                    }
+                    Event::Resumed { height } => settled = *height,
                     Event::AddressOpened { owner, .. } => {
-                        let time_s = opened_at.1.clamp(now_s.saturating_sub(1), now_s);
-                        openings.owners.push((place, (opened_at.0, time_s), *owner));
+                        openings.owners.push((place, opened_at.max(settled), *owner));
                         if openings.owners.len() as u32 + step > watched {
                             watched += step;
                         }
@@ -58,7 +63,7 @@ impl Openings {
                     Event::BlockSettled { height, hash } => {
                         let then = openings.watched_in(hash);
                         openings.by_height.entry(*height).or_insert(then);
-                        openings.stamps.extend(stamps.get(hash).map(|it| ((*height, place), u64::from(*it))));
+                        settled = *height;
                     }
                     _ => {}
                 }
@@ -67,13 +72,11 @@ impl Openings {
         openings
     }
 
-    /// The owner of a number above 0, if it was opened before this place, and before a block at this height was mined.
-    pub(super) fn owner(&self, number: u32, place: usize, height: Height) -> Option<Key> {
-        let (opened, (tip, time_s), owner) = self.owners.get(number as usize - 1)?;
-        let stamp = self.stamps.range((height, 0)..=(height, place)).next_back();
-        (*opened < place
-            && (*tip < height || *tip == height && stamp.is_some_and(|(_, stamp)| stamp > time_s)))
-        .then_some(*owner)
+    /// The owner of a number above 0, if it was opened before this place, and before this transaction was mined.
+    pub(super) fn owner(&self, number: u32, txid: &Txid, place: usize, height: Height) -> Option<Key> {
+        let (opened, tip, owner) = self.owners.get(number as usize - 1)?;
+        let is_early = self.early.get(&name_of(txid)).is_some_and(|open| number as usize > *open);
+        (*opened < place && *tip < height && !is_early).then_some(*owner)
     }
 
     /// Payments in this block must be found up to this number.

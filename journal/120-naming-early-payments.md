@@ -1,0 +1,33 @@
+# 120. Naming early payments
+
+**Problem.** Whether a payment came before its address was opened was judged by its block's height and stamp. Testers showed that to be wrong both ways ([388](bugs/388-a-payment-before-its-opening.md), [620](bugs/620-a-stamp-gave-a-stranger-a-payment.md)): a stranger got a payment that was stamped ahead, mined again, or mined during an outage, and a reorganisation had a sound one held.
+
+## What members name
+
+| Option | Verdict |
+|---|---|
+| The hashes of shallow blocks | The first plan. Not built. A payment that is mined again is in a block that nobody had named, so the stranger still gets it. And every report would grow by a hash for each block. |
+| The numbers that have been paid | Not built. Anyone could pay the next numbers a little, and have their owners' first deposits held. |
+| The txids of payments to unopened numbers | Chosen. A txid cannot be foreseen, so a name proves that the payment came first, in whichever block it ends. Where nobody pays early, no report has one more byte. |
+
+A name has 60 bits. To have a sound payment held, a liar must guess them. A collision with a name on record only holds more.
+One member's word would be proof enough. It takes n − t + 1, so that liars cannot grow the state.
+
+## Where names travel
+
+| Option | Verdict |
+|---|---|
+| A new field of the report | Not built. Proofs hold reports, so every client that checks one would break. |
+| A statement of its own | Not built. It could arrive after the report whose vote shows that the block was read, or be lost. It would need its own guard against replays. |
+| Numbers in `unable`, above the notes | Chosen, although the field's name no longer fits. A full list is 1,280 bytes. |
+
+## What names do not cover
+
+We first meant to delete the rule by height. But a member reports its tip before it has read the block, and after a long absence it reads for minutes. A flood can also fill its list. In those cases the old rule holds, without the stamp. A vote for a deep block shows that its author has read all that confirms it, so this needs no new word from members.
+
+After an outage the opening could come before any report. It is now deferred until t members have reported since.
+A leader that holds reports back for less than `presence_ms` widens the window by that much.
+
+## The checkers
+
+The outside checker believed `opening_tip` without a bound. It and the lab's now believe a tip only up to the highest that a report had named, and a `paid_early` only if a report had that name. Both give the reserve back what an abandoned move was planned to cost.
