@@ -188,3 +188,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 116 | [The last check of rules 4](116-the-last-check.md) | Of 22 runs, 21 held and one failed by its script. Of the outside testers' 84 scripts, 8 still show their bugs. | Yes |
 | 160 | [Where counted dust lies](160-where-counted-dust-lies.md) | The state notes its addresses, a release names its number, and a cursor says what its reader lacks. | Yes |
 | 120 | [Naming early payments](120-naming-early-payments.md) | Members name mined payments to unopened addresses by their txids, and no opening claims those. | Yes |
+| 121 | [Coins that were left behind](121-coins-that-were-left-behind.md) | A key with no margin does not wait for cheap fees, and heirs recover coins that were written off. | Yes |

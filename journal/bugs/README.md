@@ -367,3 +367,4 @@ So the worst waits have about doubled, and so has the sweep. We did not time the
 This benchmark has no seasoning. With it, [bug 12](12-retirement-before-seasoning.md) also makes a handover last much longer.
 
 The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark shows. In turn, the waits at p99 in the worst 5 s were 327, 275 and 306 ms before, and 236, 249 and 261 ms after. The sweeps took 7.5, 7.0 and 8.1 s before, and 7.3, 7.3 and 8.1 s after.
+| 730 | [A key with no margin waited for cheap fees](730-a-key-with-no-margin-waited.md) | fixed, if the reserve can pay today's rate | n − t silent members can have a handover pay a spike's rate. |

@@ -1,7 +1,8 @@
 //! How a handover goes on while fees are high. People rotate because they distrust a key, so finishing comes before saving.
 //!
 //! Only a hundredth of the vault waits for cheap fees, if the reserve can pay today's rate for all coins. A thinner reserve
-//! is not hurried, since it would then lack what ends the handover once fees fall.
+//! is not hurried, since it would then lack what ends the handover once fees fall. Nothing waits under a key that is about
+//! to freeze.
 
 use std::collections::BTreeMap;
 
@@ -47,6 +48,21 @@ impl State {
             };
             cut(pool.largest_first().take_while(is_excess), bounds)
         })
+    }
+
+    /// Whether this old key has lost so many members that one more would freeze its coins. A member is lost once it has been
+    /// silent for as long as a sweep takes, so that no restart has the reserve pay for a spike.
+    pub(super) fn is_about_to_freeze(&self, epoch: Epoch) -> bool {
+        let record = self.activated(epoch);
+        let Some(ceremony) = self.ceremony(record.ceremony).filter(|_| record.retired_time.is_none()) else {
+            return false;
+        };
+        let patience_ms = self.params.presence_ms.max(self.params.settle_ms());
+        let heard =
+            ceremony.ready.keys().filter_map(|seat| self.heard(&record.committee.card(*seat).identity));
+        let left = heard.filter(|heard| self.silence_ms(heard) <= patience_ms).count();
+        // With fewer, nobody could sign what is planned.
+        left == record.committee.threshold()
     }
 
     /// The old keys that have more than may wait, free or in sweeps. Valuable coins do not count, since those go anyway.

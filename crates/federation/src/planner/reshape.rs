@@ -97,8 +97,9 @@ impl State {
         let is_hurried = work != Work::Thin
             && self.lacks_liquidity()
             && pool.value() >= self.planner.vault_value / HELPFUL_PARTS;
-        let is_time =
-            self.is_time_for(self.planner.patience.due_since(work)?) && !self.awaits_an_affordable_rate(pool);
+        let is_time = (self.is_time_for(self.planner.patience.due_since(work)?)
+            || work == Work::Sweep(signer) && self.is_about_to_freeze(signer))
+            && !self.awaits_an_affordable_rate(pool);
 
         // A key that cannot sign takes nothing from payouts, and its flights must hold up no other key's.
         let loads = || self.vault.loads().filter(|(it, _)| it.signer == signer || self.can_sign(it.signer));
@@ -231,7 +232,10 @@ impl State {
         let is_urgent = match planned.purpose {
             Purpose::Move { .. } => value >= fee * MOVE_WORTH,
             _ => {
-                due.is_some() && (has_valuables || waiting.contains(&planned.signer))
+                due.is_some()
+                    && (has_valuables
+                        || waiting.contains(&planned.signer)
+                        || self.is_about_to_freeze(planned.signer))
                     || self.lacks_liquidity() && value >= self.piece() / 2
             }
         };
@@ -255,7 +259,8 @@ impl State {
     /// Whether this old key has coins that wait for cheaper fees, and the settled height at which they stop waiting.
     pub fn sweep_waits_until(&self, epoch: Epoch) -> Option<Height> {
         let due = self.planner.patience.due_since(Work::Sweep(epoch))?;
-        let waits = self.vault.pool(epoch).is_some() && !self.is_time_for(due);
+        let waits =
+            self.vault.pool(epoch).is_some() && !self.is_time_for(due) && !self.is_about_to_freeze(epoch);
         waits.then(|| due + self.params.sweep_patience_blocks)
     }
 

@@ -95,6 +95,26 @@ fn handing_over_in_a_spike() -> World {
 }
 
 #[test]
+fn nothing_waits_under_a_key_that_one_more_loss_would_freeze_but_a_restart_hurries_nothing() {
+    let mut world = handing_over_in_a_spike();
+    let lost_after_s =
+        (world.state.params().confirmation_depth + 2) * world.state.params().block_interval_ms / 1_000;
+    assert!(lost_after_s < 15, "so a member is lost after `presence_ms`");
+    world.members[3].up = false;
+    world.wait(10_000);
+    world.advance(1);
+    assert!(coins(&world, 0).len() == 2_000 && world.state.sweep_waits_until(Epoch(0)).is_some());
+    world.wait(6_000);
+    world.advance(1);
+    assert!(coins(&world, 0).len() < 2_000 && world.state.sweep_waits_until(Epoch(0)).is_none());
+
+    // Sponsors see those sweeps through a further rise.
+    world.market = SPIKE + FeeRate::per_vb(20);
+    world.advance(25);
+    assert!(world.is_retired(0));
+}
+
+#[test]
 fn valuable_coins_go_at_once_and_the_small_change_waits_out_a_spike() {
     let mut world = handing_over_in_a_spike();
     assert_eq!(coins(&world, 0), [sats(100_000); 2_000]);
