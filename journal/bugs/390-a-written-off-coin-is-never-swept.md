@@ -1,6 +1,6 @@
 # 390. A coin that is written off is never swept
 
-**Status:** open
+**Status:** fixed
 
 **Found by:** an outside tester (L21).
 
@@ -8,6 +8,8 @@
 
 **Cause.** The state forgets a coin that it leaves.
 
-**Fix.** None was built. The state would have to keep such coins, list their descriptors, and give the reserve their value back when heirs sweep them. Every checker of the reserve must learn that too.
+**Fix.** The state keeps such coins, the descriptors list them, and the key's heirs take them back once a sweep would pay. See [entry 121](../121-coins-that-were-left-behind.md).
 
-**Tests.** `known_bug_390_a_coin_that_is_left_in_a_spike_is_swept_once_fees_fall`.
+**Test.** `a_coin_that_is_left_in_a_spike_is_swept_once_fees_fall`.
+
+**Cost.** A coin that can never pay stays in the state. Coins that earlier rules left are known only from their `coin_left` events.

@@ -214,7 +214,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 387 | [The books hid an unpaid withdrawal](387-books-hide-an-unpaid-withdrawal.md) | fixed in the books | Nothing. |
 | 388 | [A payment to an unopened address was unseen, or went to a stranger](388-a-payment-before-its-opening.md) | fixed for payments that members have reported as mined | Every federation scans for numbered addresses. |
 | 389 | [A key that a slow move had reached could not be forfeited](389-a-key-that-cannot-be-forfeited.md) | fixed | A new field in `forfeited`. |
-| 390 | [A coin that is written off is never swept](390-a-written-off-coin-is-never-swept.md) | open |  |
+| 390 | [A coin that is written off is never swept](390-a-written-off-coin-is-never-swept.md) | fixed | A coin that can never pay stays in the state. |
 | 391 | [A key renewal drops a vote to pause](391-a-renewal-drops-a-vote-to-pause.md) | fixed | A member whose stolen key has voted must withdraw that vote with its new key. |
 | 400 | [A snapshot that claims to reshare the key is trusted](400-a-false-resharing-is-trusted.md) | fixed | A snapshot repeats its key's dealings: 0.8 MB at 67-of-100. Opening one checks them. |
 | 401 | [One transcript can be cut into dealings that give any key](401-regrouped-dealings-give-any-key.md) | fixed | Nothing beyond bug 400's. |
@@ -279,10 +279,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 641 | [Former replicas began a rival log beside a later one that had every block](641-former-replicas-began-a-rival-log.md) | partly fixed | As for bug 728. |
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
-| 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | partly fixed | A reorganisation of two blocks can have a deposit to a new address held. |
 | 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | fixed | Such a gateway's cursors are longer. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | fixed | A reorganisation of a block that members have not yet read can have a deposit to a new address held. |
-| 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | partly fixed | After such a release, readers without a `status` must start again at that gateway. |
 | 670 | [Released dust lost the number of its address](670-released-dust-lost-its-address.md) | fixed | None. |
 | 703 | [A statement gave released dust the number of the common address](703-a-statement-gave-dust-the-common-address.md) | fixed | A new kind of motion. |
 | 671 | [A gateway's position went back after a start](671-a-position-went-back-after-a-start.md) | fixed | Until it has caught up, its answers do not show how far it is. |

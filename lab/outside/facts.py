@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import memos
 import numbered
-from record import HOOK, Record
+from record import HOOK, Record, still_left
 
 # The position of what did not happen.
 NEVER = 2**62
@@ -164,7 +164,7 @@ class Facts(Record):
     @cached_property
     def settled_coins(self):
         """Without those that were left as not worth their fee, and charged to the reserve."""
-        left = {event["coin"]["outpoint"] for event in self.happened("coin_left")}
+        left = still_left(self.events)
         coins = {coin: output for coin, output in self.coins.items() if "{}:{}".format(*coin) not in left}
         return {coin: output for coin, output in coins.items() if self.settlement_of(coin[0]) < NEVER}
 
@@ -311,6 +311,8 @@ class Facts(Record):
             changes[self.planned_at.get(txid, 0)] -= self.fee(transaction) + HOOK[0]
         for event in self.happened("coin_left"):
             changes[event["position"]] -= event["coin"]["amount"]
+        for event in self.happened("coin_recovered"):
+            changes[event["position"]] += event["coin"]["amount"]
         for event in self.happened("move_abandoned"):
             # Its cost was charged above only if the ledger took it.
             plan = next(plan for plan in self.plans if plan["txid"] == event["txid"])

@@ -43,6 +43,17 @@ def count_failures(attempt: Callable, cases: Sequence[tuple]) -> int:
     return failures
 
 
+def still_left(events: Sequence[dict]) -> set[str]:
+    """The coins that were written off, and not recovered since. Only one that is left can be recovered."""
+    left: set[str] = set()
+    for event in events:
+        if event["type"] == "coin_left":
+            left.add(event["coin"]["outpoint"])
+        elif event["type"] == "coin_recovered":
+            left.remove(event["coin"]["outpoint"])
+    return left
+
+
 class Record:
     # Each kind of profile learns these in its own way.
     events: list[dict]

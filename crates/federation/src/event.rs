@@ -210,6 +210,8 @@ pub enum Event {
     /// Members have seen a transaction mined that pays an unopened address. Its txid starts with these 15 digits.
     /// What it pays to a number above `opened` is held, whoever opens that, and in whichever block it settles.
     PaidEarly { txid_prefix: String, opened: crate::AddressNumber },
+    /// A coin that was left can pay for its sweep now. It is free again, and the reserve gets its value back.
+    CoinRecovered { epoch: Epoch, coin: Coin },
 }
 
 impl Event {

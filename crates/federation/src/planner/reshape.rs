@@ -15,10 +15,9 @@ use super::{
     pieces::{Bounds, Cut, cut},
 };
 use crate::{
-    Epoch, Event, FeeRate, Height, Purpose, State,
-    books::{Tally, signed},
+    Epoch, FeeRate, Height, Purpose, State,
+    books::Tally,
     coin::{Coin, value_of},
-    epochs::EpochState,
     transaction::Size,
     vault::{Flight, Pool},
 };
@@ -47,6 +46,9 @@ impl State {
     /// Runs at each review, whose block came `block_ms` after the one before.
     pub(super) fn plan_reshapes(&mut self, block_ms: u64) {
         let (settled, market) = (self.settled_height(), self.market_fee_rate());
+        if !self.are_fees_too_high() {
+            self.recover_what_can_pay();
+        }
         let due = self.due_work();
         self.planner.patience.note_rate(settled, market);
         self.planner.patience.note_due(settled, &due);
@@ -214,7 +216,7 @@ impl State {
 
     /// Whether the reserve could sweep these coins at a rate that it remembers, but not at today's. Spending it on some of
     /// them now would leave nothing for the others when fees fall. Only an emergency does that.
-    fn awaits_an_affordable_rate(&self, pool: &Pool) -> bool {
+    pub(super) fn awaits_an_affordable_rate(&self, pool: &Pool) -> bool {
         let would_do = |market| self.can_sweep(pool, self.params.clamp(market + FeeRate::per_vb(1)));
         self.params.sweep_patience_blocks > 0
             && !would_do(self.market_fee_rate())
@@ -262,28 +264,6 @@ impl State {
         let waits =
             self.vault.pool(epoch).is_some() && !self.is_time_for(due) && !self.is_about_to_freeze(epoch);
         waits.then(|| due + self.params.sweep_patience_blocks)
-    }
-
-    /// Writes off an old key's coins if no sweep of them pays, once its patience and its grace window have ended.
-    fn leave_what_cannot_pay(&mut self, work: Work) {
-        let (Work::Sweep(epoch), Some(due)) = (work, self.planner.patience.due_since(work)) else { return };
-        let Some(pool) = self.vault.pool(epoch) else { return };
-        let unbounded = Bounds { budget: Amount::MAX_MONEY, ..self.bounds(Amount::MAX_MONEY) };
-        let most = RESHAPES_PER_REVIEW * self.params.max_inputs();
-        if self.settled_height() < due + self.params.sweep_patience_blocks
-            || self.epoch_state(self.activated(epoch)) == EpochState::Grace
-            || cut(pool.largest_first(), unbounded).is_some()
-            || !self.can_afford(pool.value()) && self.awaits_an_affordable_rate(pool)
-        {
-            return;
-        }
-        let coins: Vec<Coin> = pool.largest_first().take(most).collect();
-        if self.can_afford(value_of(&coins)) {
-            self.vault.take(epoch, &coins);
-            self.reserve -= signed(value_of(&coins));
-            coins.into_iter().for_each(|coin| self.emit(Event::CoinLeft { epoch, coin }));
-            self.planner.request_review();
-        }
     }
 }
 

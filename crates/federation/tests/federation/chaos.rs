@@ -550,6 +550,7 @@ impl Chaos {
                 Event::DepositCredited { deposit }
                 | Event::ReserveFunded { deposit }
                 | Event::DepositHeld { deposit, .. } => assert!(classified.insert(deposit.outpoint)),
+                Event::CoinRecovered { coin, .. } => assert!(known.remove(&coin.outpoint).is_some()),
                 Event::CoinLeft { coin, .. } => assert!(known.insert(coin.outpoint, coin.amount).is_none()),
                 _ => {}
             }

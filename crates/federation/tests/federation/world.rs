@@ -245,6 +245,7 @@ impl World {
                 Event::Disbursed { amount, .. } => (sats(0), *amount),
                 Event::Planned { transaction } => (sats(0), transaction.cost()),
                 Event::Forfeited { refund, .. } | Event::MoveAbandoned { refund, .. } => (*refund, sats(0)),
+                Event::CoinRecovered { coin, .. } => (coin.amount, sats(0)),
                 Event::CoinLeft { coin, .. } => (sats(0), coin.amount),
                 _ => continue,
             };

@@ -30,6 +30,7 @@ pub(super) fn all(view: &View) -> Descriptors {
     let state = &view.state;
     let mut others: BTreeSet<Key> = state.settled_coins().map(|(key, _)| key).collect();
     others.extend(state.counted_dust_keys());
+    others.extend(state.left_coins());
     let mut descriptors = Vec::new();
     for epoch in state.epochs() {
         let key = state.ceremony(epoch.ceremony).and_then(|it| it.key()).expect("an epoch has a key");

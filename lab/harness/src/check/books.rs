@@ -52,7 +52,7 @@ fn cost(transaction: &Planned) -> i64 {
 pub(crate) fn books(history: &History) -> Vec<Books> {
     let opening = history.opening.total().to_sat() as i64;
     let mut all = vec![Books { balances: opening, reserve: -opening }];
-    let (mut prepaid, mut costs) = (HashMap::new(), HashMap::new());
+    let (mut prepaid, mut costs, mut left) = (HashMap::new(), HashMap::new(), HashMap::new());
     let sats = |amount: Amount| amount.to_sat() as i64;
     for (_, event) in history.events() {
         let (balances, reserve) = match event {
@@ -72,7 +72,11 @@ pub(crate) fn books(history: &History) -> Vec<Books> {
                 costs.extend(transaction.is_best_effort().then(|| (transaction.txid, cost(transaction))));
                 (0, -cost(transaction))
             }
-            Event::CoinLeft { coin, .. } => (0, -sats(coin.amount)),
+            Event::CoinLeft { coin, .. } => {
+                left.insert(coin.outpoint, sats(coin.amount));
+                (0, -sats(coin.amount))
+            }
+            Event::CoinRecovered { coin, .. } => (0, left.remove(&coin.outpoint).unwrap_or(0)),
             // What the move was planned to cost comes back once, whatever the event says.
             Event::MoveAbandoned { txid, .. } => (0, costs.remove(txid).unwrap_or(0)),
             _ => (0, 0),
