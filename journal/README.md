@@ -189,3 +189,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 160 | [Where counted dust lies](160-where-counted-dust-lies.md) | The state notes its addresses, a release names its number, and a cursor says what its reader lacks. | Yes |
 | 120 | [Naming early payments](120-naming-early-payments.md) | Members name mined payments to unopened addresses by their txids, and no opening claims those. | Yes |
 | 121 | [Coins that were left behind](121-coins-that-were-left-behind.md) | A key with no margin does not wait for cheap fees, and heirs recover coins that were written off. | Yes |
+| 122 | [Floods of held deposits](122-floods-of-held-deposits.md) | Each key has a bounded room for moves, and sums and indexes spare passes over the deposits. | Yes |

@@ -279,8 +279,8 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 641 | [Former replicas began a rival log beside a later one that had every block](641-former-replicas-began-a-rival-log.md) | partly fixed | As for bug 728. |
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
-| 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | fixed | Such a gateway's cursors are longer. |
 | 620 | [A block that was stamped ahead gave a stranger a reported payment](620-a-stamp-gave-a-stranger-a-payment.md) | fixed | A reorganisation of a block that members have not yet read can have a deposit to a new address held. |
+| 621 | [A restored gateway's cursor skipped released dust](621-a-cursor-skipped-released-dust.md) | fixed | Such a gateway's cursors are longer. |
 | 670 | [Released dust lost the number of its address](670-released-dust-lost-its-address.md) | fixed | None. |
 | 703 | [A statement gave released dust the number of the common address](703-a-statement-gave-dust-the-common-address.md) | fixed | A new kind of motion. |
 | 671 | [A gateway's position went back after a start](671-a-position-went-back-after-a-start.md) | fixed | Until it has caught up, its answers do not show how far it is. |

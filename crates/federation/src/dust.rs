@@ -79,7 +79,7 @@ impl State {
 
     /// Whether a deposit of this amount that is held now gets no record.
     pub(crate) fn is_only_counted(&self, amount: Amount) -> bool {
-        self.held.all.len() >= MAX_RECORDED && amount < self.params.min_deposit.min(self.least_ever_moved())
+        self.held.count() >= MAX_RECORDED && amount < self.params.min_deposit.min(self.least_ever_moved())
     }
 
     /// Whether the custodians could release this dust now, if it is as stated.

@@ -104,8 +104,8 @@ impl State {
             }
         }
         // Our outputs mix held deposits with other money, so each deposit accounts for no more than its amount.
-        let all_held = (!by_source.is_empty()).then(|| self.held_deposits()).into_iter().flatten();
-        for held in all_held.filter(|held| !own_coins.contains(&held.deposit.outpoint)) {
+        let carried = self.held.carried_by(by_source.keys());
+        for held in carried.difference(&own_coins).filter_map(|deposit| self.held.get(deposit)) {
             let mut left = held.deposit.amount;
             for txid in held.carriers().filter(|txid| *txid != held.deposit.outpoint.txid) {
                 if let Some(value) = by_source.get_mut(&txid) {
@@ -122,11 +122,11 @@ impl State {
         let is_idle = |key| {
             self.epoch_of(key).is_none_or(|record| self.is_frozen(record.epoch)) && !self.is_forfeited(key)
         };
-        let is_stranded =
-            |held: &&Held| is_idle(held.key) && !self.vault.is_orphan(&held.deposit.outpoint.txid);
-        let apart = self.held_deposits().filter(is_stranded).filter_map(Held::coin);
-        let dust = self.dust.tallies.iter().filter(|(key, _)| is_idle(**key)).map(|(_, dust)| dust.amount);
-        apart.chain(self.coins_under(Self::is_frozen)).map(|coin| coin.amount).chain(dust).sum::<Amount>()
+        let apart: Amount = self.kept_apart().filter(|(key, _)| is_idle(*key)).map(|(_, it)| it.amount).sum();
+        let orphaned = self.vault.orphans().flat_map(|txid| self.held.paid_by(txid));
+        let orphaned = orphaned.filter(|held| is_idle(held.key)).filter_map(Held::coin);
+        apart + self.coins_under(Self::is_frozen).map(|coin| coin.amount).sum()
+            - orphaned.map(|coin| coin.amount).sum()
             - self.frozen()
     }
 

@@ -44,7 +44,7 @@ impl State {
         self.vault.land(&planned.txid);
         self.reserve += signed(planned.cost());
         if let Purpose::Move { deposits, .. } = &planned.purpose {
-            deposits.iter().for_each(|deposit| self.held.all[deposit].place = place);
+            deposits.iter().for_each(|deposit| self.held.update(deposit, |held| held.place = place));
         }
     }
 
@@ -83,7 +83,13 @@ impl State {
             [only] => held.key == key && only != held.deposit.outpoint.txid && sources.contains(&only),
             _ => false,
         };
-        let here: Vec<&Held> = self.held_deposits().filter(is_here).collect();
+        let here: Vec<&Held> = self
+            .held
+            .carried_by(sources.iter())
+            .iter()
+            .filter_map(|it| self.held.get(it))
+            .filter(is_here)
+            .collect();
         let owed: Amount = here.iter().map(|held| held.deposit.amount - held.deposit.fee).sum();
         let is_all = BTreeSet::from_iter(here.iter().flat_map(|held| held.carriers())) == sources;
         let cost = owed.checked_sub(value_of(&coins)).filter(|_| is_all)?;
@@ -93,7 +99,7 @@ impl State {
     /// Calls off all that its holders never signed. What was moved to it is lost as a whole, with the cost of its move.
     pub(crate) fn forfeit(&mut self, epoch: Epoch) {
         let (moved, mut refund) = self.moved_to(epoch).expect("the motion was checked");
-        moved.iter().for_each(|deposit| self.held.all[deposit].place = Place::Lost);
+        moved.iter().for_each(|deposit| self.held.update(deposit, |held| held.place = Place::Lost));
         let free = Vec::from_iter(self.vault.pool(epoch).into_iter().flat_map(|pool| pool.largest_first()));
         self.vault.take(epoch, &free);
         self.reserve += signed(refund);

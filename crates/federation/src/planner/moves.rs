@@ -2,11 +2,10 @@
 //! The key's holders or heirs sign it. It does not wait for cheap fees, since former members can spend those coins until then.
 //!
 //! Anyone can pay an old address for ever. So moves go apart from other coins, borrow nothing, and delay no retirement,
-//! and only valuable coins may take what the reserve needs for a handover.
+//! and only valuable coins may take what the reserve needs for a handover. Few are pending at once, since
+//! sweeps are signed and mined after the moves that were planned before them.
 //!
 //! If former members spend one of a move's coins, it can never be mined, and P1 gives the rest to no other. So a valuable coin moves alone.
-
-use std::collections::BTreeMap;
 
 use bitcoin::Amount;
 
@@ -26,6 +25,9 @@ use crate::{
 /// With this many of a key's moves in flight, further coins share moves, so that a flood of deposits is no flood of transactions.
 const MAX_LONE_MOVES: usize = 64;
 
+/// A key's pending moves fill one ledger block, and during a handover one part in this many of one.
+const HANDOVER_PARTS: u64 = 8;
+
 fn least_to_move(fee_rate: FeeRate) -> Amount {
     (fee_rate.of(Size::of(1, 1).vbytes()) + HOOK) * super::reshape::MOVE_WORTH + DUST
 }
@@ -41,49 +43,51 @@ impl State {
         least_to_move(self.usual_sweep_fee_rate())
     }
 
-    /// Looks at the largest held coins. P1: a held coin leaves its record here, once.
+    /// Looks at each old key's largest held coins.
     pub(super) fn plan_moves(&mut self) {
-        let (fee_rate, active) = (self.sweep_fee_rate(), self.active_epoch());
-        let least = least_to_move(fee_rate);
-        let largest = self.held.to_move.iter().rev().take_while(|coin| coin.amount >= least);
-        let largest: Vec<Coin> =
-            largest.take(RESHAPES_PER_REVIEW * self.params.max_inputs()).copied().collect();
-        let mut movable = BTreeMap::<Epoch, Vec<Coin>>::new();
-        for coin in largest {
-            let held = &self.held.all[&coin.outpoint];
-            let is_ready =
-                held.is_mature(self.settled_height()) && !self.vault.is_orphan(&coin.outpoint.txid);
-            let epoch = self.epoch_of(held.key).map(|record| record.epoch);
-            match epoch.filter(|epoch| *epoch < active && !self.is_forfeited(held.key)) {
-                Some(epoch) => movable.entry(epoch).or_default().extend(is_ready.then_some(coin)),
-                // The next activation puts it back.
-                None => {
-                    self.held.to_move.remove(&coin);
-                    self.planner.request_review();
-                }
-            }
+        let least = least_to_move(self.sweep_fee_rate());
+        let is_ready = |coin: &Coin| {
+            self.held.get(&coin.outpoint).is_some_and(|held| held.is_mature(self.settled_height()))
+                && !self.vault.is_orphan(&coin.outpoint.txid)
+        };
+        let movable =
+            self.held.apart().filter(|(key, _)| !self.is_forfeited(*key)).filter_map(|(key, apart)| {
+                let epoch =
+                    self.epoch_of(key).map(|record| record.epoch).filter(|it| *it < self.active_epoch())?;
+                let largest = apart.largest_first().take_while(|coin| coin.amount >= least);
+                let largest = largest.take(RESHAPES_PER_REVIEW * self.params.max_inputs());
+                Some((epoch, Vec::from_iter(largest.filter(is_ready))))
+            });
+        for (signer, coins) in Vec::from_iter(movable.filter(|(_, coins)| !coins.is_empty())) {
+            self.move_coins(signer, coins);
         }
-        for (signer, mut coins) in movable {
-            let is_its_move = |it: &&Flight| it.planned.is_best_effort() && it.planned.signer == signer;
-            for in_flight in self.vault.flights().filter(is_its_move).count().. {
-                let bounds = self.bounds(Amount::MAX_MONEY);
-                let lean = self.beside_a_handover(bounds);
-                let is_alone =
-                    in_flight < MAX_LONE_MOVES && coins.first().is_some_and(|it| bounds.is_valuable(it));
-                let next = || coins.iter().copied().take(if is_alone { 1 } else { coins.len() });
-                let valuable = || cut(next().take_while(|it| bounds.is_valuable(it)), bounds);
-                let Some(Cut { inputs, outputs }) = cut(next(), lean).or_else(valuable) else {
-                    break;
-                };
-                for coin in coins.drain(..inputs.len()) {
-                    self.held.to_move.remove(&coin);
-                    self.held.all[&coin.outpoint].place = Place::Moving;
-                }
-                let purpose =
-                    Purpose::Move { deposits: inputs.iter().map(|it| it.outpoint).collect(), parent: None };
-                self.launch(Draft { purpose, signer, inputs, payments: Vec::new(), change: outputs });
-                self.planner.request_review();
+    }
+
+    /// Moves the first of these coins, as far as there is room. P1: a held coin leaves its record here, once.
+    fn move_coins(&mut self, signer: Epoch, mut coins: Vec<Coin>) {
+        // Each key has its own room, so that moves which nobody can sign hold up no others.
+        let is_its_move = |it: &&Flight| it.planned.is_best_effort() && it.planned.signer == signer;
+        let pending = Vec::from_iter(self.vault.flights().filter(is_its_move).map(|it| it.planned.vbytes));
+        let (mut vbytes, block) = (pending.iter().sum::<u64>(), self.params.block_vbytes);
+        let room = if self.unretired_epochs().count() > 1 { block / HANDOVER_PARTS } else { block };
+        for in_flight in pending.len().. {
+            let bounds = self.bounds(Amount::MAX_MONEY);
+            let is_alone =
+                in_flight < MAX_LONE_MOVES && coins.first().is_some_and(|it| bounds.is_valuable(it));
+            let next = || coins.iter().copied().take(if is_alone { 1 } else { coins.len() });
+            let any = (vbytes < room).then(|| cut(next(), self.beside_a_handover(bounds))).flatten();
+            // Valuable coins have a block more, which no flood of small ones can fill.
+            let valuable =
+                || cut(next().take_while(|it| bounds.is_valuable(it)), bounds).filter(|_| vbytes < 2 * block);
+            let Some(Cut { inputs, outputs }) = any.or_else(valuable) else { return };
+            vbytes += Size::of(inputs.len(), outputs.len() as u64).vbytes();
+            for coin in coins.drain(..inputs.len()) {
+                self.held.update(&coin.outpoint, |held| held.place = Place::Moving);
             }
+            let purpose =
+                Purpose::Move { deposits: inputs.iter().map(|it| it.outpoint).collect(), parent: None };
+            self.launch(Draft { purpose, signer, inputs, payments: Vec::new(), change: outputs });
+            self.planner.request_review();
         }
     }
 }

@@ -1,10 +1,30 @@
 //! Takes over a snapshot that version 4 of the rules has left. It must accept every one, since the vote is final by then.
 
-use crate::{Position, RULES, State, dust::DustAddresses, early::Named, planner::LeftCoins};
+use std::sync::Arc;
 
-/// The snapshot in today's encoding, which has more fields at its end.
+use bitcoin::Network;
+use imbl::Vector;
+
+use crate::{
+    Digest, Params, Position, RULES, Rules, State, Timestamp, Uptime, Volume, accounts::Accounts,
+    basis::RecentBlocks, bequests::Bequests, ceremony::Ceremony, coin::Coin, dust::DustAddresses,
+    early::Named, epochs::Epochs, governance::Motions, held::HeldDeposits, planner::LeftCoins,
+    settlement::Settlement,
+};
+
+/// A snapshot's rules and pages, and the state's fields up to the held deposits.
+type Start = (
+    (Rules, Vec<Digest>),
+    (Digest, Network, Params, Vector<Arc<Volume>>, Position, Timestamp, Uptime, RecentBlocks, Motions),
+    (Vector<Arc<Ceremony>>, Epochs, Bequests, Settlement, Accounts, HeldDeposits),
+);
+
+/// The snapshot in today's encoding. That lists no coins to move after the held deposits, and has more fields at its end.
 pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
-    Some([snapshot, &crate::encode(&(DustAddresses::default(), Named::default(), LeftCoins::new()))].concat())
+    let (_, rest) = postcard::take_from_bytes::<Start>(snapshot).ok()?;
+    let (_, end) = postcard::take_from_bytes::<Vec<Coin>>(rest).ok()?;
+    let added = crate::encode(&(DustAddresses::default(), Named::default(), LeftCoins::new()));
+    Some([&snapshot[..snapshot.len() - rest.len()], end, &added].concat())
 }
 
 /// The state as today's rules go on from it.

@@ -110,18 +110,15 @@ impl State {
         let lost = self.vault.lost_with_deposits();
         let is_lost = |coin: &Coin| lost.contains(&coin.outpoint.txid);
         let set_aside = self.vault.orphaned_coins().map(|(_, coin)| *coin);
-        let held = self.held_deposits().filter_map(|held| held.coin());
+        let lost_held = || lost.iter().flat_map(|txid| self.held.paid_by(txid));
+        let held = lost_held().filter_map(|held| held.coin());
         let stranded = || self.vault.flights().filter(|flight| lost.contains(&flight.planned.txid));
         let arriving = stranded().flat_map(Flight::arriving);
         let coins: Amount =
             set_aside.chain(held).chain(arriving).filter(is_lost).map(|coin| coin.amount).sum();
         // The books count a payment as a coin while it is in flight, and as no longer owed once it has settled.
         let unpaid: Amount = stranded().map(|flight| flight.planned.paid()).sum();
-        let unowed = self
-            .held_deposits()
-            .filter(|held| held.place != Place::Lost)
-            .map(|held| &held.deposit)
-            .filter(|it| lost.contains(&it.outpoint.txid));
+        let unowed = lost_held().filter(|held| held.place != Place::Lost).map(|held| &held.deposit);
         (coins + unpaid).checked_sub(unowed.map(|it| it.amount - it.fee).sum()).unwrap_or_default()
     }
 }

@@ -306,20 +306,22 @@ fn a_handover_that_begins_with_sweep_cost_ends_whatever_depositors_and_fees_do()
     }
 }
 
-/// The old key has gone silent, and its moves fill more than a sweep's window.
+/// Five old keys have gone silent, and their moves fill more than a sweep's window.
 #[test]
 fn moves_that_nobody_signs_hold_up_no_sweep() {
     let params = Params { block_vbytes: 2_000, pool_coins: 20, ..Params::default() };
     let mut world = World::funded(params, &[BTC; 20]);
-    world.rotate(4..8);
-    world.advance(30);
-    world.unsigned.insert(Epoch(0));
-    world.pay(&world.address(0), &[50_000; 600], None);
-    world.advance(20);
+    for epoch in 0..5 {
+        world.rotate(4..8);
+        world.advance(30);
+        world.unsigned.insert(Epoch(epoch));
+        world.pay(&world.address(epoch), &[500_000; 120], None);
+        world.advance(20);
+    }
     assert!(world.state.vault().flights().map(|it| it.planned.vbytes).sum::<u64>() > 8 * 2_000);
     world.rotate(8..12);
     world.advance(30);
-    assert!(world.is_retired(1));
+    assert!(world.is_retired(5));
 }
 
 /// No block of the log plans more than its share, and the ledger is never given more than its window.

@@ -113,3 +113,67 @@ fn stuck_sweeps_do_not_each_pass_over_the_others() {
     let steps = taken_by(|| drop(world.state.bumpable()));
     assert!(steps < 3 * flights, "{steps} steps for {flights} flights");
 }
+
+/// Ten times as many small deposits are held: late and moved, late and too small to move, and under the active key.
+#[test]
+fn no_block_and_no_reading_of_the_books_passes_over_the_held_deposits() {
+    let [few, many] = [MANY / 10, MANY].map(|count| {
+        let mut world = World::funded(Params { pool_coins: 20, ..Params::default() }, &[BTC; 20]);
+        let memo = Some(Memo::Account(world.account()));
+        world.vote(Action::ReleaseLate(Height(u64::MAX)));
+        world.rotate(4..8);
+        world.advance(30);
+        world.pay(&world.address(0), &vec![5_000; count], memo);
+        world.pay(&world.address(0), &vec![2_000; count], memo);
+        world.advance(20);
+        world.pay(&world.address(1), &vec![2_000; count], None);
+        let fork = world.tip() + 6;
+        world.settle();
+        // A lost deposit has each block work out what is missing.
+        world.pay(&world.address(1), &[100_000], memo);
+        world.settle();
+        world.reorganise(world.tip().since(fork) as usize);
+        world.advance(8);
+        world.resume(fork);
+        world.advance(2);
+        assert!(world.state.held_deposits().count() == 3 * count && world.state.books().missing > sats(0));
+        // The world reads the books after each block.
+        let steps = taken_by(|| {
+            world.withdraw(50_000);
+            world.wait(500);
+            world.settle();
+        });
+        assert!(world.state.recount());
+        steps
+    });
+    assert!(many < few + MANY as u64 / 2, "{few} steps, and {many} with ten times the deposits");
+}
+
+#[test]
+fn a_flood_of_held_deposits_leaves_the_ledger_to_a_handover_and_is_moved_after_it() {
+    let params = Params { pool_coins: 20, block_vbytes: 40_000, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 20]);
+    world.pay(&world.address(0), &[5_000; 10 * MANY], None);
+    world.settle();
+    world.rotate(4..8);
+    world.report();
+    let moving = |world: &World| -> u64 {
+        let planned = world.state.vault().flights().map(|flight| &flight.planned);
+        planned.filter(|it| it.is_best_effort()).map(|it| it.vbytes).sum()
+    };
+    while !world.is_retired(0) {
+        assert!(moving(&world) <= 40_000 / 8 + 10_000, "{} vB", moving(&world));
+        world.advance(1);
+    }
+    world.bequeath();
+
+    // While nobody signs them, small moves fill their room. A valuable coin still gets its own.
+    world.unsigned.insert(Epoch(1));
+    let valuable = world.pay(&world.address(0), &[BTC], None);
+    world.advance(8);
+    assert!((40_000..51_000).contains(&moving(&world)), "{} vB", moving(&world));
+    assert!(world.planned().any(|it| it.inputs[0].outpoint == valuable));
+    world.unsigned.clear();
+    world.advance(50);
+    assert!(world.state.held_deposits().all(|held| held.coin().is_none()) && moving(&world) == 0);
+}
