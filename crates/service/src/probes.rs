@@ -116,6 +116,7 @@ impl Probes {
         };
         let metrics = move || async move {
             measure_process();
+            stages::catch_up();
             ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], RECORDER.render() + &more())
         };
         Router::new()

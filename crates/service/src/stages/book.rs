@@ -17,18 +17,22 @@ const PAGE_STAMPS: usize = 1 << 13;
 /// Many stages never end, as when another leader proposes an entry. One is forgotten once this many later ones of its kind
 /// are open, or up to twice as many. It fills a table of 16,384 places.
 const OPEN_STAGES: usize = 14_000;
+/// Stamps are paired in batches, since one alone finds every cache cold (journal/130-the-product-times-itself.md).
+const BATCH: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Book {
     stamps: VecDeque<Stamp>,
     made: u64,
+    /// How many of the newest have not been paired.
+    unpaired: usize,
     stages: [Stage; STAGES.len()],
 }
 
 #[derive(Default)]
 struct Stage {
     /// When each subject began it: the newer ones, and the older.
-    open: [HashMap<u64, u64>; 2],
+    open: [HashMap<u64, u64, ahash::RandomState>; 2],
     /// It is made at the first end, so that a node shows only the stages that it sees.
     histogram: Option<Histogram>,
 }
@@ -58,14 +62,24 @@ impl Book {
         }
         self.stamps.push_back(stamp);
         self.made += 1;
-        for (stage, (name, from, to)) in self.stages.iter_mut().zip(STAGES) {
-            if stamp.point == from {
-                stage.begin(&stamp);
-            } else if stamp.point == to
-                && let Some(seconds) = stage.end(&stamp)
-            {
-                let histogram = || metrics::histogram!(HISTOGRAM, "stage" => name);
-                stage.histogram.get_or_insert_with(histogram).record(seconds);
+        self.unpaired += 1;
+        if self.unpaired == BATCH {
+            self.pair();
+        }
+    }
+
+    /// Brings the histograms up to date.
+    pub fn pair(&mut self) {
+        for stamp in self.stamps.range(self.stamps.len() - std::mem::take(&mut self.unpaired)..) {
+            for (stage, (name, from, to)) in self.stages.iter_mut().zip(&STAGES) {
+                if stamp.point == *from {
+                    stage.begin(stamp);
+                } else if stamp.point == *to
+                    && let Some(seconds) = stage.end(stamp)
+                {
+                    let histogram = || metrics::histogram!(HISTOGRAM, "stage" => *name);
+                    stage.histogram.get_or_insert_with(histogram).record(seconds);
+                }
             }
         }
     }
@@ -103,7 +117,8 @@ mod tests {
             stamp(900, Point::Answered, 1),
             stamp(2_100, Point::Answered, 2),
         ];
-        metrics::with_local_recorder(&recorder, || stamps.into_iter().for_each(|it| book.note(it)));
+        stamps.into_iter().for_each(|it| book.note(it));
+        metrics::with_local_recorder(&recorder, || book.pair());
         let shown = recorder.handle().render();
         let mut totals: Vec<_> =
             shown.lines().filter_map(|it| it.strip_prefix("process_stage_seconds_")).collect();

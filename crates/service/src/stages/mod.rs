@@ -95,6 +95,11 @@ pub(crate) fn install() {
     });
 }
 
+/// Call it before the histograms are shown.
+pub(crate) fn catch_up() {
+    KEEPER.get().inspect(|keeper| keeper.book().pair());
+}
+
 #[derive(Deserialize)]
 pub(crate) struct Wanted {
     #[serde(default)]
