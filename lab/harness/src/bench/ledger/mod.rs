@@ -3,6 +3,7 @@
 //! A ledger process mines a block a second, and watchers fetch each one. Payouts come evenly, whether or not
 //! earlier ones were answered. Every few seconds a whole sweep arrives at once.
 
+pub mod providers;
 mod workload;
 
 use std::fmt;

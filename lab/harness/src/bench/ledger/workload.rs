@@ -25,12 +25,7 @@ impl Workload {
         let coins = fund(&Sim::new(client.clone()), &wallet, swept + payouts * MAX_PAYOUT_INPUTS).await?;
         let (for_sweeps, for_payouts) = coins.split_at(swept);
 
-        let spend = |coins: &[(OutPoint, u64)], outputs: u64| {
-            // About 2 satoshis a vbyte.
-            let fee = 120 * coins.len() as u64 + 90 * outputs;
-            let each = (SATOSHIS * coins.len() as u64 - fee) / outputs;
-            wallet.spend(coins, vec![wallet.output(each); outputs as usize])
-        };
+        let spend = |coins: &[_], outputs| spend(&wallet, coins, outputs);
         let sweep =
             |coins: &[_]| coins.par_chunks(SWEEP_INPUTS).map(|coins| spend(coins, SWEEP_OUTPUTS)).collect();
         let payout = |(index, coins): (usize, &[_])| {
@@ -48,8 +43,15 @@ impl Workload {
     }
 }
 
+/// To so many equal outputs, at about 2 satoshis a vbyte.
+pub fn spend(wallet: &Wallet, coins: &[(OutPoint, u64)], outputs: u64) -> Transaction {
+    let fee = 120 * coins.len() as u64 + 90 * outputs;
+    let each = (SATOSHIS * coins.len() as u64 - fee) / outputs;
+    wallet.spend(coins, vec![wallet.output(each); outputs as usize])
+}
+
 /// At least `count` confirmed coins.
-async fn fund(sim: &Sim, wallet: &Wallet, count: usize) -> anyhow::Result<Vec<(OutPoint, u64)>> {
+pub async fn fund(sim: &Sim, wallet: &Wallet, count: usize) -> anyhow::Result<Vec<(OutPoint, u64)>> {
     let outputs = vec![wallet.output(SATOSHIS); COINS_PER_PAYMENT];
     let mut coins = Vec::new();
     while coins.len() < count {
