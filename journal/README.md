@@ -167,6 +167,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 68 | [Mending the known faults](68-mending-known-faults.md) | Each member's check adds blocks to a cut, a valuable late deposit moves alone, and an opening has its own page of a sheet. | Yes |
 | 125 | [A ledger node at each provider](125-a-ledger-node-at-each-provider.md) | Each has its own mempool, and Core's threads, queue and relay. Only the way to the miner has no delay. | Yes |
 | 126 | [One record from six clocks](126-one-record-from-six-clocks.md) | Times cross machines by round trips, with a bound, and the checker demands proof of the payouts' order. | Yes |
+| 127 | [The stand-in at four million coins](127-the-stand-in-at-four-million-coins.md) | The funding pays in instalments, and the record is read without its repeats. The full size is not yet run. | Yes |
 
 ## The project
 

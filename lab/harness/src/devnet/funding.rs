@@ -28,8 +28,8 @@ const FUNDED: &str = "funded";
 pub(super) const SPONSOR_COINS: NonZero<u16> = NonZero::new(200).expect("it is not zero");
 const SPONSOR_COIN: Amount = Amount::from_sat(50_000_000);
 const OUTPUT_VBYTES: u64 = 43;
-/// A waiting transaction takes twice its bytes, and the planner's splits need room too. By default that is 870,000 coins.
-const MEMPOOL_PER_INSTALMENT: u64 = 8;
+/// A waiting transaction takes twice its bytes, and the planner's splits need room too. By default that is 580,000 coins.
+const MEMPOOL_PER_INSTALMENT: u64 = 12;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(20);
 const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(50);
