@@ -58,6 +58,7 @@ async fn scrub(node: &Arc<Node>, pace: &Mutex<()>) -> io::Result<u64> {
     node.log.persist(height).await;
     let end = Mark { height, offset: node.log.offset_of(height + 1).await? };
     let (mut next, mut rotten) = (Cursor { end, hash: Some(hash) }, 0);
+    let was_rotten = node.status.rotten_volumes().contains(&node.number);
     while next.end.height > 0 {
         let (own, turn, began) = (Arc::clone(node), pace.lock().await, Instant::now());
         let stopped = spawn_blocking(move || pass_the_sound(&own, next)).await??;
@@ -69,6 +70,8 @@ async fn scrub(node: &Arc<Node>, pace: &Mutex<()>) -> io::Result<u64> {
                 node.status.set_rotten(node.number, true);
                 let mended = mend(node, bad).await?;
                 rotten += u64::from(mended.is_none());
+                // The rest of a pass can take hours.
+                node.status.set_rotten(node.number, was_rotten || rotten > 0);
                 let (own, height) = (Arc::clone(node), bad.end.height - 1);
                 let offset = spawn_blocking(move || own.log.archive.starts_of(height + 1)[0]).await?;
                 mended.unwrap_or(Cursor { end: Mark { height, offset }, hash: None })
