@@ -33,6 +33,7 @@ Earlier releases hang up on the new request, with words that all of them share. 
 | | Before | After |
 |---|---|---|
 | The tester's script for bug 728 | lost the withdrawal in 4 runs of 4 | held in 5 of 5 |
+| The same with an upgrade from rules 4 as the segment's end, so that the restored nodes run that release | not run | held in 3 of 3 |
 | Lines that give blocks back, without tests | 527 in four files | 307 in three |
 | Their times and counts of looks, with the listening | 11 | 4 |
 | At rest, for each replica, with 128 signers | 9 signed healths a second, each on a new connection | 128 open links, and 2.8 kB a second, unsigned |

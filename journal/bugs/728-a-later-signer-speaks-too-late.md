@@ -8,6 +8,6 @@
 
 **Fix.** Every holder keeps a link to every replica at all times, and a replica for which no caught-up members vouch listens for 2 s before it votes. See [entry 155](../155-whoever-holds-offers.md).
 
-**Tests.** `a_signer_that_no_old_disk_knows_of_is_heard_before_a_rival_log_begins` and `replicas_listen_for_two_seconds_if_no_member_has_caught_up`. The tester's script showed the bug in 4 runs of 4 with rules 4, and held in 5 of 5 with the fix.
+**Tests.** `a_signer_that_no_old_disk_knows_of_is_heard_before_a_rival_log_begins` and `replicas_listen_for_two_seconds_if_no_member_has_caught_up`. Both fail without the listening and with a signer that keeps quiet while the log seems live. The tester's script showed the bug in 4 runs of 4 with rules 4, and held in 5 of 5 with the fix.
 
 **Cost.** Each replica sends each holder 22 unsigned bytes a second. A founding, a cut and a restart of most signers take at least 2 s.
