@@ -336,6 +336,10 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 740 | [Across hosts, waits took in the error of the ledger's clock](740-waits-took-in-another-clocks-error.md) | fixed | Nothing to the system. |
 | 741 | [Funding a large devnet overflowed the stand-in's mempool](741-a-large-funding-overflowed-the-mempool.md) | fixed | Nothing to the system. |
 | 742 | [The checker's test did not wait for its deposit](742-a-test-did-not-wait-for-its-deposit.md) | fixed | Nothing to the system. |
+| 770 | [A signer drowned a Bitcoin node that was slow to take payouts](770-a-signer-drowned-its-node.md) | fixed | After connections are lost in silence, calls can wait 15 s for a seat. |
+| 771 | [One 503 from its node cost a member two seconds](771-one-refusal-cost-seconds.md) | fixed | Up to three calls in a row to a busy node. |
+| 772 | [A Bitcoin node's delay counts three times in a withdrawal's wait](772-a-nodes-delay-counts-three-times.md) | partly fixed | Signatures reach the log later, by the node's answer. |
+| 773 | [A queue of payouts called up every stand-by](773-a-queue-called-up-stand-bys.md) | fixed | A lying lead can take nearly a wave over each payout of a queue. |
 
 ## What the fixes cost together
 

@@ -12,6 +12,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 
 use crate::{Error, RpcError, code, login::Login};
 
@@ -26,6 +28,9 @@ const SLOWEST_START_BYTES_PER_S: f64 = 10.0;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Core closes a connection after 30 idle seconds, and a call that races with that is lost.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Core goes on with a call whose caller has left. So one that has timed out keeps its seat until it is answered, or
+/// for this long, by when its connection is more likely lost.
+const ABANDONED_FOR: Duration = Duration::from_secs(15);
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 /// A patient client's pauses add up to two minutes, in which a node can restart.
 const PAUSES_MS: [u64; 10] = [100, 400, 1_000, 2_000, 4_000, 8_000, 15_000, 30_000, 30_000, 30_000];
@@ -33,12 +38,15 @@ const PAUSES_MS: [u64; 10] = [100, 400, 1_000, 2_000, 4_000, 8_000, 15_000, 30_0
 const TELL_AFTER: Duration = Duration::from_secs(1);
 
 /// A handle on one Bitcoin node. Clones share a pool of kept-alive connections, and concurrent calls each take
-/// their own, so a long poll or a large transaction delays no other call. Only a [patient](Self::patient) one retries.
+/// their own, so a long poll or a large transaction delays no other call, up to a [bound](Self::bounded). Only a
+/// [patient](Self::patient) one retries.
 ///
 /// A call times out when the node is silent or its answer only trickles, and never because the request or the answer is long.
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    /// One for each call that the node may be working on.
+    seats: Arc<Semaphore>,
     /// Without the credentials, so that it can be printed.
     url: Url,
     login: Login,
@@ -66,6 +74,12 @@ struct Answer<'a> {
 impl Client {
     /// Takes `http://user:password@host:port` or `http://host:port?cookie=/path`. Connects at the first call.
     pub fn new(url: &str) -> Result<Self, Error> {
+        Self::bounded(url, Semaphore::MAX_PERMITS)
+    }
+
+    /// For a daemon, which asks again for ever: the node never has more than this many of its calls or connections,
+    /// however slow it is. Further calls wait their turn, and time out if it does not come.
+    pub fn bounded(url: &str, calls: usize) -> Result<Self, Error> {
         let (url, login) = Login::parse(url)?;
         let http = reqwest::Client::builder()
             .no_proxy()
@@ -73,8 +87,10 @@ impl Client {
             .tcp_nodelay(true)
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
+            .pool_max_idle_per_host(calls)
             .build()?;
-        Ok(Self { http, url, login, reached: None, timeout: DEFAULT_TIMEOUT })
+        let seats = Arc::new(Semaphore::new(calls));
+        Ok(Self { http, seats, url, login, reached: None, timeout: DEFAULT_TIMEOUT })
     }
 
     /// For a command, which has no next round: each call outlasts a node that is busy or restarts, and says so on
@@ -185,7 +201,7 @@ impl Client {
         let request = post.json(calls).build()?;
         let bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);
         let upload = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD_BYTES_PER_S);
-        let mut response = within(self.timeout.saturating_add(upload), self.http.execute(request)).await?;
+        let (mut response, _seat) = self.send(request, self.timeout.saturating_add(upload)).await?;
         let status = response.status();
         let expected = response.content_length().unwrap_or(0).min(MAX_ANSWER_BYTES as u64);
         let mut body = Vec::with_capacity(expected as usize);
@@ -209,6 +225,23 @@ impl Client {
         }
     }
 
+    /// Waits for a seat, and then for the answer to begin.
+    async fn send(
+        &self,
+        request: reqwest::Request,
+        limit: Duration,
+    ) -> Result<(reqwest::Response, OwnedSemaphorePermit), Error> {
+        let Ok(Ok(seat)) = timeout(self.timeout, Arc::clone(&self.seats).acquire_owned()).await else {
+            return Err(Error::Unreachable("it has yet to answer our earlier calls".into()));
+        };
+        let mut response = Box::pin(self.http.execute(request));
+        if let Ok(response) = timeout(limit, &mut response).await {
+            return Ok((response?, seat));
+        }
+        tokio::spawn(async move { drop((timeout(ABANDONED_FOR, response).await, seat)) });
+        Err(timed_out())
+    }
+
     /// How long to wait for more of an answer of which `bytes` have come in the time `spent`.
     fn time_left(&self, spent: Duration, bytes: usize) -> Duration {
         let at = |bytes_per_s: f64| Duration::from_secs_f64(bytes as f64 / bytes_per_s);
@@ -227,8 +260,11 @@ fn methods_of(calls: &impl Serialize) -> String {
 }
 
 async fn within<T>(limit: Duration, step: impl Future<Output = reqwest::Result<T>>) -> Result<T, Error> {
-    let timed_out = |_| Error::Unreachable("operation timed out".into());
-    Ok(tokio::time::timeout(limit, step).await.map_err(timed_out)??)
+    Ok(timeout(limit, step).await.map_err(|_| timed_out())??)
+}
+
+fn timed_out() -> Error {
+    Error::Unreachable("operation timed out".into())
 }
 
 /// The result in an answer's body, or the node's refusal.
@@ -298,6 +334,32 @@ mod tests {
             let answer = slow_node(silence, sent).await.call::<u8>("getblock", json!([])).await;
             assert_eq!(answer, Err(Error::Unreachable("operation timed out".into())));
         }
+    }
+
+    #[tokio::test]
+    async fn a_call_that_has_timed_out_keeps_its_seat_until_the_node_answers() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = Client::bounded(&format!("http://{}", listener.local_addr().unwrap()), 2).unwrap();
+        let (hasty, mut held) = (client.with_timeout(LIMIT / 4), Vec::new());
+        let call = async |client: &Client| client.call::<u8>("getblockcount", json!([])).await;
+        let take_a_call = async || {
+            let mut socket = listener.accept().await.unwrap().0;
+            while socket.read_u8().await.unwrap() != b'}' {}
+            socket
+        };
+        for _ in 0..2 {
+            let (outcome, socket) = tokio::join!(call(&hasty), take_a_call());
+            assert_eq!(outcome, Err(timed_out()));
+            held.push(socket);
+        }
+        let unsent = Error::Unreachable("it has yet to answer our earlier calls".into());
+        assert_eq!(call(&hasty).await, Err(unsent));
+        assert!(timeout(Duration::ZERO, listener.accept()).await.is_err(), "the node got a third call");
+
+        let answer = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 12\r\n\r\n{\"result\":7}";
+        held[0].write_all(answer).await.unwrap();
+        let node = async { take_a_call().await.write_all(answer).await.unwrap() };
+        assert_eq!(tokio::join!(call(&client), node).0, Ok(7));
     }
 
     /// A node that gives each call the next `status`, and a 7 with a `pause` before each byte. Returns its URL.

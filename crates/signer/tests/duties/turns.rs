@@ -82,6 +82,39 @@ fn a_ledger_node_that_is_seconds_away_calls_up_no_stand_by() {
     assert_eq!(world.net.total(|status| (status.sessions > 0).into()), 1);
 }
 
+/// One delay passes while the batch is open, one while the payout before it is submitted, and the last is its own.
+#[test]
+fn a_slow_nodes_delay_counts_three_times() {
+    let mut world = eager_world(4, |_, _| 1);
+    // The one ledger has a payout at once, so nobody may see it before its own node has answered.
+    world.net.nodes.iter_mut().for_each(|it| it.fails = |question| matches!(question, Question::Find(_)));
+    (world.submit_delay, world.mining) = (ms(500), false);
+    assert!(longest_wait(&mut world, ms(8_000)) <= 3 * 500 + 100);
+}
+
+/// Every member is needed, and none can look for what the others have submitted.
+#[test]
+fn a_busy_node_is_asked_again_at_once() {
+    let mut world = eager_world(4, |_, _| 1);
+    world.net.kill(3);
+    world.net.nodes.iter_mut().for_each(|it| it.fails = |question| matches!(question, Question::Find(_)));
+    world.busy_share = 0.05;
+    assert!(longest_wait(&mut world, ms(3_000)) <= 25 + 15);
+}
+
+/// Twelve full payouts wait all the time, each for much longer than a wave.
+#[test]
+fn a_queue_calls_up_no_stand_by() {
+    let mut world = eager_world(20, |from, to| DELAYS_MS[from % 5][to % 5]);
+    world.has_near_nodes = true;
+    while world.payouts().count() < 24 {
+        (0..600).for_each(|_| world.withdraw(330));
+        world.run_for(ms(100));
+    }
+    world.waits_from(0);
+    assert_eq!(world.net.total(|status| (status.sessions > 0 && status.rank != Some(0)).into()), 0);
+}
+
 /// They hold the first places, so five waves pass before an honest member coordinates, or publishes.
 #[test]
 fn twenty_one_liars_of_sixty_four_form_no_queue() {

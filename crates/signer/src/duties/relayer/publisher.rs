@@ -1,5 +1,5 @@
 //! Puts the signatures of every payout and move, and of whatever is stuck, on the log. There they outlast any member, and
-//! sponsors find them. Their maker posts at once, and other holders by waves.
+//! sponsors find them. Their maker posts once its node has answered, and other holders by waves.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -51,11 +51,17 @@ impl Publisher {
         published
     }
 
-    pub fn post(&mut self, step: &mut Step, roles: &Roles, signed: &BTreeMap<PlanNumber, Signed>) {
+    pub fn post(
+        &mut self,
+        step: &mut Step,
+        roles: &Roles,
+        signed: &BTreeMap<PlanNumber, Signed>,
+        is_held: impl Fn(PlanNumber) -> bool,
+    ) {
         let (Some(role), state, me) = (roles.best(), step.state, step.me) else { return };
         let held = |lane: Lane| {
             let wanted = self.wanted[lane as usize].iter().filter_map(|it| signed.get_key_value(it));
-            wanted.filter(|(number, _)| state.takes_signatures(&me, **number))
+            wanted.filter(|(number, _)| state.takes_signatures(&me, **number) && !is_held(**number))
         };
         let crowd: usize = held(Lane::Urgent).map(|(_, it)| it.signatures.len()).sum();
         let length = role.pace.patience() + PUBLISH_PATIENCE + WAVE_PER_SIGNATURE * crowd as u32;
