@@ -193,3 +193,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 120 | [Naming early payments](120-naming-early-payments.md) | Members name mined payments to unopened addresses by their txids, and no opening claims those. | Yes |
 | 121 | [Coins that were left behind](121-coins-that-were-left-behind.md) | A key with no margin does not wait for cheap fees, and heirs recover coins that were written off. | Yes |
 | 122 | [Floods of held deposits](122-floods-of-held-deposits.md) | Each key has a bounded room for moves, and sums and indexes spare passes over the deposits. | Yes |
+| 161 | [A sponsor out of its own way](161-a-sponsor-out-of-its-own-way.md) | An eviction pays all that Bitcoin asks, by the smallest transaction that can make it. | Yes |

@@ -1,6 +1,6 @@
 # 588. A sponsor's own split pinned the payout that had funded it
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found** by a tester, as TG23.
 
@@ -10,8 +10,8 @@
 
 **Fix.** It leaves alone the outputs of the vault's unsettled transactions and of unsettled children.
 
-**Left.** A split or merge for stuck transactions that lack coins now still takes such a coin. In a spike, a wallet with one coin always holds a fresh child's change, so to wait would surely starve payouts, while the pin needs a reorganisation and a further rise. The payout then waits as in [bug 94](94-spends-that-a-reorganisation-returns.md). So it does after a reorganisation deeper than `confirmation_depth`. The sponsor could replace its own split by a small spend, which is not built.
+A split for stuck transactions must still take such a coin, or payouts would starve. If it comes back in a reorganisation, the payout's child now spends that same coin, and so evicts the split and all that hangs on it. See [entry 161](../161-a-sponsor-out-of-its-own-way.md).
 
-**Test.** `a_coin_from_a_payout_or_its_child_is_split_only_once_that_has_settled`, which failed before. `known_bug_588_a_split_for_stuck_payouts_does_not_pin_the_one_that_has_funded_it` shows what is left.
+**Tests.** `a_coin_from_a_payout_or_its_child_is_split_only_once_that_has_settled`. `a_split_for_stuck_payouts_does_not_pin_the_one_that_has_funded_it` was the expected failure, and `a_split_of_a_payout_is_evicted_with_no_other_coin_and_beside_a_strangers_spend` is new.
 
-**Cost.** Such a coin is split `confirmation_depth` blocks later.
+**Cost.** Such a coin is split ahead `confirmation_depth` blocks later. An evicted split's fee is paid once more when it is made again.

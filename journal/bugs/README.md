@@ -250,7 +250,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 447 | [Without estimates, the fee rate stayed at the highest floor](447-the-rate-stayed-at-the-highest-floor.md) | fixed | None known. |
 | 448 | [After a rotation in a fee spike, the vault waits under the old key](448-the-vault-waits-for-cheap-fees.md) | fixed, but for a thin reserve | A handover in a spike pays the spike's rate for 99% of the vault. |
 | 490 | [A child that miners had lost was never sent again](490-a-lost-child-was-never-sent-again.md) | partly fixed | One submission for each waiting child and block. |
-| 491 | [Under Core 28 to 30, a small child kept the sponsor's out](491-a-small-child-kept-the-sponsor-out.md) | partly fixed | Such an eviction costs up to about 1.5 times the evicted fee. |
+| 491 | [Under Core 28 to 30, a small child kept the sponsor's out](491-a-small-child-kept-the-sponsor-out.md) | fixed | Such an eviction costs up to 2.4 times the evicted fee. |
 | 492 | [Sponsors idled while the log stood still](492-sponsors-idled-in-an-outage.md) | fixed | In an outage, one node's estimate sets the bid. |
 | 704 | [A sponsor idled while members lacked their Bitcoin nodes](704-a-sponsor-idled-while-members-were-blind.md) | fixed | Meanwhile one node's estimate sets the bid, and reshapes get no child. |
 | 705 | [In an outage, a sponsor without an estimate ignored its mempool's floor](705-a-sponsor-ignored-its-floor.md) | fixed | None. |
@@ -322,7 +322,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 701 | [A rerun under a lower `--max-fee` denied an accepted transfer or opening](701-a-rerun-denied-a-transfer.md) | fixed | None. |
 | 586 | [The fee rate flapped while some members had no estimate](586-the-fee-rate-flapped.md) | fixed | A rate that floors have raised takes one more round of reports to fall. |
 | 587 | [A sponsor kept offering a coin that a reorganisation had undone](587-a-sponsor-offered-an-undone-coin.md) | fixed | None known. |
-| 588 | [A sponsor's own split pinned the payout that had funded it](588-a-sponsors-split-pinned-a-payout.md) | partly fixed | Such a coin is split `confirmation_depth` blocks later. |
+| 588 | [A sponsor's own split pinned the payout that had funded it](588-a-sponsors-split-pinned-a-payout.md) | fixed | Such a coin is split `confirmation_depth` blocks later. |
 | 706 | [`sponsor drain` pinned the payout that had just repaid the sponsor](706-a-drain-pinned-a-payout.md) | fixed | Such a coin needs a later drain. For a stolen key, the rate must now be `max_fee_rate` or more. |
 | 589 | [`sponsor drain` to its own address said that nothing was left](589-a-drain-to-itself.md) | fixed | Nothing. |
 | 630 | [Underpaid sweeps stalled handovers that used to end](630-underpaid-sweeps-stalled-handovers.md) | fixed, by undoing their rule | Bugs 10 and 448 stay open for a thin reserve. |
@@ -340,6 +340,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 771 | [One 503 from its node cost a member two seconds](771-one-refusal-cost-seconds.md) | fixed | Up to three calls in a row to a busy node. |
 | 772 | [A Bitcoin node's delay counts three times in a withdrawal's wait](772-a-nodes-delay-counts-three-times.md) | partly fixed | Signatures reach the log later, by the node's answer. |
 | 773 | [A queue of payouts called up every stand-by](773-a-queue-called-up-stand-bys.md) | fixed | A lying lead can take nearly a wave over each payout of a queue. |
+| 800 | [A sponsor's own child pinned a payout](800-a-sponsors-own-child-pinned-a-payout.md) | fixed | One block, and a merge's fee. |
 
 ## What the fixes cost together
 

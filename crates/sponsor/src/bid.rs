@@ -1,20 +1,35 @@
 //! Whether a transaction needs a child, and what that pays.
+//!
+//! One rule keeps the sponsor out of its own way: **an eviction pays all that Bitcoin asks, and where size makes that dear,
+//! the smallest transaction makes it.** What is our own is evicted at any such price, and a stranger's up to [`ceiling`].
 
 use bitcoin::Amount;
+use chain::MempoolEntry;
 use federation::{
     FeeRate, Height, State,
-    transaction::{MAX_CHILD_VBYTES, MAX_VBYTES},
+    transaction::{DUST, MAX_CHILD_VBYTES, MAX_VBYTES},
 };
 
-use crate::{key::child_vbytes, needs::Need};
+use crate::{
+    key::{Anchor, child_vbytes},
+    needs::Need,
+};
 
 /// Of `fee_patience_blocks`, these are kept for getting mined once a pin is evicted.
 const BLOCKS_TO_MINE: u64 = 2;
+/// No node relays a smaller transaction.
+const LEAST_VBYTES: u64 = 65;
 
-/// The most that a transaction of `vbytes` and its child pay together. It is enough to evict the largest pin that pays
-/// less than the market.
+/// The most that a transaction of `vbytes` and its child pay together, unless an eviction takes more. It is above the fee
+/// of the largest pin that pays less than the market.
 pub fn cap(bid: FeeRate, vbytes: u64) -> Amount {
     bid.of(vbytes + MAX_CHILD_VBYTES + child_vbytes(1))
+}
+
+/// The most that a stranger can make them pay. The smallest pin under the market has the highest rate of its own, and
+/// our child must pay that for its greater size.
+fn ceiling(bid: FeeRate, vbytes: u64) -> Amount {
+    cap(bid, vbytes).max(bid.of(vbytes + LEAST_VBYTES) * child_vbytes(1) / LEAST_VBYTES)
 }
 
 /// What the log says of fees.
@@ -59,20 +74,56 @@ impl Market {
             || need.children.iter().any(|(_, child)| self.is_met(child.fees.ancestor, child.ancestor_vsize))
     }
 
-    /// The bid for a transaction that pays too little. There is none yet if evicting a stranger's child would cost extra:
-    /// its maker pays if fees dip meanwhile.
-    pub fn bid_for(&self, need: &Need, has_own_child: bool) -> Option<Bid> {
+    /// The bids for a transaction that pays too little, to be tried in this order. There is none yet if evicting a stranger's
+    /// child would cost extra: its maker pays if fees dip meanwhile.
+    pub fn bids_for(&self, need: &Need, own_child: Option<&MempoolEntry>) -> Vec<Bid> {
         let planned = &need.flight.planned;
-        let rates = need.children.iter().map(|(_, child)| FeeRate::paid(child.fees.base, child.vsize));
-        let bid = Bid {
+        let bid = |rival| Bid {
             rate: self.bid,
+            anchor: need.anchor,
             parent_fee: planned.fee,
             parent_vbytes: planned.vbytes,
-            rival_rate: rates.max().unwrap_or_default(),
-            evicted: need.children.iter().map(|(_, child)| child.fees.descendant).max(),
+            rival,
         };
+        let children = need.children.iter().map(|(_, child)| child);
+        if let Some(child) = own_child {
+            return vec![bid(Some(Rival::own(child)))];
+        } else if let Anchor::Own(_) = need.anchor {
+            // The node does not tell which is ours. But it asks only for that one, so the first bid that it takes is no dearer.
+            let mut bids = Vec::from_iter(children.map(|child| bid(Some(Rival::own(child)))));
+            bids.sort_by_key(|bid| bid.fee(1));
+            return bids;
+        }
+        let dearest = |left: Rival, right: Rival| Rival {
+            fees: left.fees.max(right.fees),
+            rate: left.rate.max(right.rate),
+            ..left
+        };
+        let bid = bid(children.map(|child| Rival { is_own: false, ..Rival::own(child) }).reduce(dearest));
         let is_overdue = self.tip.since(planned.planned_tip) + BLOCKS_TO_MINE >= self.patience_blocks;
-        (has_own_child || is_overdue || bid.fee(1) == Bid { evicted: None, ..bid }.fee(1)).then_some(bid)
+        Vec::from_iter((is_overdue || bid.fee(1) == Bid { rival: None, ..bid }.fee(1)).then_some(bid))
+    }
+}
+
+/// What a new transaction takes the place of.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Rival {
+    /// With those of its descendants.
+    fees: Amount,
+    /// What it pays for itself.
+    rate: FeeRate,
+    is_own: bool,
+}
+
+impl Rival {
+    pub fn own(entry: &MempoolEntry) -> Self {
+        Self { fees: entry.fees.descendant, rate: FeeRate::paid(entry.fees.base, entry.vsize), is_own: true }
+    }
+
+    /// The least fee with which a transaction of this size evicts it.
+    pub fn price(&self, vbytes: u64) -> Amount {
+        // Before version 30, Core wants 1 sat/vB on top of what is replaced. Before version 31, it wants a higher rate too.
+        (self.fees + Amount::from_sat(vbytes)).max((self.rate + FeeRate::per_kvb(1)).of(vbytes))
     }
 }
 
@@ -80,25 +131,47 @@ impl Market {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bid {
     rate: FeeRate,
+    anchor: Anchor,
     parent_fee: Amount,
     parent_vbytes: u64,
-    /// The highest rate that a child which it evicts pays for itself.
-    rival_rate: FeeRate,
-    /// The fee of what it takes the place of.
-    evicted: Option<Amount>,
+    rival: Option<Rival>,
 }
 
 impl Bid {
-    /// The fee of a child that spends this many coins.
+    /// The fee of a child that spends this many confirmed coins.
     pub fn fee(&self, coins: usize) -> Amount {
-        let vbytes = child_vbytes(coins);
-        let less_parents = |in_all: Amount| in_all.checked_sub(self.parent_fee).unwrap_or_default();
-        // Before version 31, Core wants a replacement's own rate above that of what it replaces.
-        let to_outrank =
-            self.evicted.map_or(Amount::ZERO, |_| (self.rival_rate + FeeRate::per_kvb(1)).of(vbytes));
-        // Before version 30, Core wants 1 sat/vB on top of what is replaced.
-        let to_evict = self.evicted.map_or(Amount::ZERO, |fee| fee + Amount::from_sat(vbytes));
-        let wanted = less_parents(self.rate.of(self.parent_vbytes + vbytes)).max(to_evict).max(to_outrank);
-        wanted.min(less_parents(cap(self.rate, self.parent_vbytes)))
+        let (wanted, limit) = (self.wanted(coins), self.limit());
+        wanted.min(limit)
+    }
+
+    /// What this many coins must be worth, to pay that and leave change.
+    pub fn value_needed(&self, coins: usize) -> Amount {
+        (self.fee(coins) + DUST).checked_sub(self.anchor.coin().amount).unwrap_or_default()
+    }
+
+    /// Whether a child with this many coins would be refused at the limit, where one with a single coin would not.
+    pub fn is_too_large(&self, coins: usize) -> bool {
+        self.anchor.child_vbytes(coins) > MAX_CHILD_VBYTES
+            || self.wanted(coins) > self.limit() && self.wanted(1) <= self.limit()
+    }
+
+    fn wanted(&self, coins: usize) -> Amount {
+        let vbytes = self.anchor.child_vbytes(coins);
+        let to_evict = self.rival.map_or(Amount::ZERO, |rival| rival.price(vbytes));
+        self.less_parents(self.rate.of(self.parent_vbytes + vbytes)).max(to_evict)
+    }
+
+    fn limit(&self) -> Amount {
+        let (least, cap) = (self.wanted(1), self.less_parents(cap(self.rate, self.parent_vbytes)));
+        let is_own = self.rival.is_some_and(|rival| rival.is_own);
+        if is_own || least <= self.less_parents(ceiling(self.rate, self.parent_vbytes)) {
+            cap.max(least)
+        } else {
+            cap
+        }
+    }
+
+    fn less_parents(&self, in_all: Amount) -> Amount {
+        in_all.checked_sub(self.parent_fee).unwrap_or_default()
     }
 }

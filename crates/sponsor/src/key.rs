@@ -23,6 +23,31 @@ pub struct HotKey {
     script: ScriptBuf,
 }
 
+/// The output of a parent that its child spends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Anchor {
+    Hook(OutPoint),
+    /// A payment to the wallet itself.
+    Own(Coin),
+}
+
+impl Anchor {
+    pub fn coin(self) -> Coin {
+        match self {
+            Self::Hook(outpoint) => Coin::new(HOOK, outpoint),
+            Self::Own(coin) => coin,
+        }
+    }
+
+    /// The size of a child that spends it and this many confirmed coins.
+    pub fn child_vbytes(self, coins: usize) -> u64 {
+        match self {
+            Self::Hook(_) => child_vbytes(coins),
+            Self::Own(_) => (444 + 230 * coins as u64).div_ceil(4),
+        }
+    }
+}
+
 impl HotKey {
     /// Takes the secret of a key file.
     pub fn new(secret: &Secret) -> Self {
@@ -43,16 +68,22 @@ impl HotKey {
         TxOut { value, script_pubkey: self.script.clone() }
     }
 
-    /// A child without its signatures: the hook, then `coins`, and one output of `change`.
-    pub(crate) fn draft_child(&self, hook: OutPoint, coins: &[Coin], change: Amount) -> Transaction {
-        let inputs = [hook].into_iter().chain(coins.iter().map(|coin| coin.outpoint));
-        draft(Version(3), inputs, vec![self.output(change)])
+    /// A child without its signatures: the anchor, then `coins`, and one output. There is none unless they cover `fee`.
+    pub(crate) fn draft_child(&self, anchor: Anchor, coins: &[Coin], fee: Amount) -> Option<Transaction> {
+        let inputs = [&[anchor.coin()], coins].concat();
+        let change = self.output(total(&inputs).checked_sub(fee)?);
+        Some(draft(Version(3), inputs.iter().map(|coin| coin.outpoint), vec![change]))
     }
 
-    /// A child that pays `fee`, which `coins` must cover.
-    pub(crate) fn child(&self, hook: OutPoint, coins: &[Coin], fee: Amount) -> Transaction {
-        let draft = self.draft_child(hook, coins, total(coins) + HOOK - fee);
-        self.sign(draft, Some(TxOut { value: HOOK, script_pubkey: hook_script() }), coins)
+    /// A child that pays `fee`, which its inputs must cover.
+    pub(crate) fn child(&self, anchor: Anchor, coins: &[Coin], fee: Amount) -> Transaction {
+        let draft = self.draft_child(anchor, coins, fee).expect("the coins were chosen for this fee");
+        match anchor {
+            Anchor::Hook(_) => {
+                self.sign(draft, Some(TxOut { value: HOOK, script_pubkey: hook_script() }), coins)
+            }
+            Anchor::Own(coin) => self.sign(draft, None, &[&[coin], coins].concat()),
+        }
     }
 
     /// Spends `coins` alone. What `outputs` leave over is the fee.
@@ -116,7 +147,9 @@ mod tests {
             let spend = key.spend(&coins, vec![key.output(HOOK); count]).vsize() as u64;
             assert!((spend..=spend + 4).contains(&spend_vbytes(count, count)));
             if count <= 15 {
-                assert_eq!(key.child(OutPoint::null(), &coins, HOOK).vsize() as u64, child_vbytes(count));
+                for anchor in [Anchor::Hook(OutPoint::null()), Anchor::Own(coin)] {
+                    assert_eq!(key.child(anchor, &coins, HOOK).vsize() as u64, anchor.child_vbytes(count));
+                }
             }
         }
     }

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Txid};
+use bitcoin::{OutPoint, Script, Txid};
 use chain::{Error, MempoolEntry};
-use federation::{Height, Planned, State, vault::Flight};
+use federation::{Height, Planned, State, coin::Coin, vault::Flight};
 
-use crate::Node;
+use crate::{Node, key::Anchor, purse::Purse};
 
 /// A stuck transaction, or the undone ancestor of one, that is in no block although its inputs are.
 pub(crate) struct Need<'a> {
     pub flight: &'a Flight,
-    pub hook: OutPoint,
+    pub anchor: Anchor,
     /// Whether a withdrawal waits for it.
     pub is_urgent: bool,
     pub is_pooled: bool,
@@ -43,6 +43,24 @@ pub(crate) fn reshapes<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec
     look_up(state, others.map(|(flight, _)| (flight, false)).collect(), node)
 }
 
+/// A reorganisation can return a payout to the mempool together with our own spend of what it paid us. A child on the hook
+/// could not evict more than one descendant. One that spends that same output evicts all of ours, and need evict no other.
+pub(crate) fn anchor_at_own_spends(
+    needs: &mut [Need],
+    script: &Script,
+    node: &mut impl Node,
+) -> Result<(), Error> {
+    for need in needs.iter_mut().filter(|need| !need.children.is_empty()) {
+        let planned = &need.flight.planned;
+        let ours = (0..).zip(&planned.payments).filter(|(_, payment)| payment.script == *script);
+        let coins = ours.map(|(vout, payment)| Coin::new(payment.amount, OutPoint::new(planned.txid, vout)));
+        if let Some(spent) = Purse::of(coins.collect(), node)?.busy.pop_last() {
+            need.anchor = Anchor::Own(spent);
+        }
+    }
+    Ok(())
+}
+
 fn look_up<'a>(
     state: &State,
     mut flights: Vec<(&'a Flight, bool)>,
@@ -63,7 +81,13 @@ fn look_up<'a>(
     let need = |((flight, is_urgent), entry): ((&'a Flight, bool), Option<MempoolEntry>)| {
         let count = entry.as_ref().map_or(0, |entry| entry.spent_by.len());
         let children = children.by_ref().take(count).flatten().collect();
-        Some(Need { flight, hook: flight.planned.hook()?, is_urgent, is_pooled: entry.is_some(), children })
+        Some(Need {
+            flight,
+            anchor: Anchor::Hook(flight.planned.hook()?),
+            is_urgent,
+            is_pooled: entry.is_some(),
+            children,
+        })
     };
     Ok(flights.into_iter().zip(entries).filter_map(need).collect())
 }

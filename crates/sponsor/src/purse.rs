@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use chain::Error;
-use federation::{
-    coin::Coin,
-    transaction::{DUST, HOOK, MAX_CHILD_VBYTES},
-};
+use federation::{coin::Coin, transaction::MAX_CHILD_VBYTES};
 
 use crate::{
     Node, Wallet,
@@ -15,7 +12,7 @@ use crate::{
     key::{child_vbytes, total},
 };
 
-const MAX_CHILD_COINS: usize = 15;
+pub(crate) const MAX_CHILD_COINS: usize = 15;
 const _: () = assert!(child_vbytes(MAX_CHILD_COINS) <= MAX_CHILD_VBYTES);
 /// Only the largest coins are looked at, since anyone can send the wallet dust.
 const MAX_COINS: usize = 4_000;
@@ -45,30 +42,30 @@ impl Purse {
     /// Takes the smallest coin that pays the bid, or else the largest ones. The coins of the child that it will
     /// `replace` count too.
     pub fn take(&mut self, bid: &Bid, replaced: &[Coin]) -> Option<Vec<Coin>> {
-        let least = Coin::new(value_needed(bid, 1), OutPoint::new(Txid::all_zeros(), 0));
+        if bid.value_needed(0) == Amount::ZERO {
+            return Some(Vec::new());
+        }
+        let least = Coin::new(bid.value_needed(1), OutPoint::new(Txid::all_zeros(), 0));
         let own = replaced.iter().filter(|coin| **coin >= least).min();
         let coins = own.or(self.free.range(least..).next()).map(|coin| vec![*coin]).or_else(|| {
             let mut largest: Vec<Coin> =
                 self.free.iter().rev().take(MAX_CHILD_COINS).chain(replaced).copied().collect();
             largest.sort_by(|left, right| right.cmp(left));
-            let mut counts = 2..=largest.len().min(MAX_CHILD_COINS);
-            let count = counts.find(|&count| total(&largest[..count]) >= value_needed(bid, count))?;
+            let mut counts = (2..=largest.len()).take_while(|count| !bid.is_too_large(*count));
+            let count = counts.find(|&count| total(&largest[..count]) >= bid.value_needed(count))?;
             Some(largest[..count].to_vec())
         })?;
         coins.iter().for_each(|coin| _ = self.free.remove(coin));
         Some(coins)
     }
 
-    /// The busy coins that are worth `value` together and pass the test. A node does not tell what a waiting transaction
-    /// spends, but [`Self::take`] mostly chose neighbours, largest first.
-    pub fn recognise(&self, value: Amount, is_it: impl Fn(&[Coin]) -> bool) -> Option<Vec<Coin>> {
+    /// This many busy coins that pass the test. A node does not tell what a waiting transaction spends, but [`Self::take`]
+    /// mostly chose neighbours, largest first.
+    pub fn recognise(&self, count: usize, is_it: impl Fn(&[Coin]) -> bool) -> Option<Vec<Coin>> {
         let busy: Vec<Coin> = self.busy.iter().rev().copied().collect();
-        let runs = (1..=MAX_CHILD_COINS).flat_map(|count| busy.windows(count));
-        runs.into_iter().find(|run| total(run) == value && is_it(run)).map(<[Coin]>::to_vec)
+        (0..(busy.len() + 1).saturating_sub(count))
+            .map(|at| &busy[at..at + count])
+            .find(|run| is_it(run))
+            .map(<[Coin]>::to_vec)
     }
-}
-
-/// What this many coins must be worth, to pay the bid and leave change.
-pub(crate) fn value_needed(bid: &Bid, coins: usize) -> Amount {
-    bid.fee(coins) + DUST - HOOK
 }

@@ -7,18 +7,14 @@ use std::{
 
 use bitcoin::{Amount, BlockHash, OutPoint, Transaction, Txid};
 use chain::{Error, MempoolEntry};
-use federation::{
-    FeeRate, Height, State,
-    coin::Coin,
-    transaction::{HOOK, MAX_VBYTES},
-};
+use federation::{FeeRate, Height, State, coin::Coin, transaction::MAX_VBYTES};
 
 use crate::{
     HotKey, Node, Wallet,
-    bid::{Bid, Market},
+    bid::{Bid, Market, Rival},
     key::total,
     needs::{self, Need},
-    purse::{Purse, value_needed},
+    purse::{MAX_CHILD_COINS, Purse},
     upkeep::{Limits, Upkeep},
     wallet::{Kind, Row},
 };
@@ -29,7 +25,7 @@ pub const DEFAULT_COINS: u64 = 600;
 const BLOCKS_PER_STEP: u32 = 200;
 /// A child that was refused is offered again after a block, at another fee, or after at most this many steps.
 const STEPS_TO_RETRY: u64 = 16;
-/// One transaction takes back the coins of at most this many children, which fit it even if each has fifteen.
+/// One step takes back the coins of at most this many children.
 const MAX_RECLAIMED: usize = 5;
 
 /// A key, its wallet, and notes that only save work.
@@ -93,7 +89,10 @@ enum Guide {
 /// A child that is about to be made.
 struct Job<'a> {
     need: &'a Need<'a>,
+    /// The coins are chosen for this.
     bid: Bid,
+    /// These are tried first.
+    cheaper: Vec<Bid>,
     /// The confirmed coins of our own child that it replaces.
     replaced: Vec<Coin>,
 }
@@ -179,12 +178,13 @@ impl Sponsor {
             self.height().max(self.wallet.first_block()) < state.settled_height().0 as u32;
         report.is_node_astray = is_astray(state, node)?;
         let tip = Height(self.height().into());
-        let (market, needs) = match guide {
+        let (market, mut needs) = match guide {
             Guide::Log => (Market::of(state), needs::find(state, node)?),
             Guide::OwnNode(rate) => (Market::seen(state, tip, rate), needs::passed_over(state, tip, node)?),
         };
+        needs::anchor_at_own_spends(&mut needs, self.key.script(), node)?;
         let max_vbytes = MAX_VBYTES.min(state.params().block_vbytes / 2);
-        let limits = Limits { rate: market.bid, max_vbytes, evicted: Amount::ZERO };
+        let limits = Limits { rate: market.bid, max_vbytes };
         let waiting: BTreeSet<Txid> =
             needs.iter().flat_map(|need| &need.children).map(|(txid, _)| *txid).collect();
         self.children.retain(|txid, _| waiting.contains(txid));
@@ -210,7 +210,7 @@ impl Sponsor {
                 Some(coins) => self.bump(job, coins, &mut purse, node, &mut report)?,
                 None => {
                     report.give_up(job.need, Problem::NoCoins);
-                    starved.extend(job.need.is_urgent.then(|| value_needed(&job.bid, 1)));
+                    starved.extend(job.need.is_urgent.then(|| job.bid.value_needed(1)));
                 }
             }
         }
@@ -233,8 +233,13 @@ impl Sponsor {
         }
         for need in helped {
             for (txid, entry) in &need.children {
-                let Some(coins) = self.children.get(txid) else { continue };
-                let child = self.key.child(need.hook, coins, entry.fees.base);
+                let is_it = |coins: &&Vec<Coin>| {
+                    self.key
+                        .draft_child(need.anchor, coins, entry.fees.base)
+                        .is_some_and(|it| it.compute_txid() == *txid)
+                };
+                let Some(coins) = self.children.get(txid).filter(is_it) else { continue };
+                let child = self.key.child(need.anchor, coins, entry.fees.base);
                 let package = Vec::from_iter(need.flight.signed().into_iter().chain([child]));
                 let _may_be_refused = node.submit(&package)?;
             }
@@ -256,13 +261,14 @@ impl Sponsor {
     }
 
     /// Payouts lack these amounts, and a block has freed too little. The rest of the wallet may be the change of reshapes'
-    /// children that fees have overtaken. It is taken back from those that hold the most, at the price of their fees.
+    /// children that fees have overtaken. It is taken back from those that hold the most, each by a spend
+    /// that is smaller than the child, so that the child's fee is all that it costs on top.
     fn reclaim(
         &mut self,
         state: &State,
         market: &Market,
         lacking: &[Amount],
-        mut limits: Limits,
+        limits: Limits,
         node: &mut impl Node,
     ) -> Result<Option<(Txid, Amount)>, Error> {
         let last = self.waiting_upkeep(node)?;
@@ -273,23 +279,27 @@ impl Sponsor {
         reshapes.retain(|need| !market.is_met_by(need));
         self.recognise_children(&reshapes, &mut Purse::survey(&self.wallet, node)?, node)?;
         let children = reshapes.iter().flat_map(|need| &need.children);
-        let mut ours: Vec<_> = children
-            .filter_map(|(txid, entry)| {
-                Some((self.wallet.still_held(self.children.get(txid)?), entry.fees.base))
-            })
-            .collect();
-        ours.sort_by_key(|(coins, fee)| Reverse(total(coins).checked_sub(*fee)));
-        let (mut coins, wish) = (Vec::new(), lacking.iter().copied().sum::<Amount>() * 2);
-        for (spent, fee) in ours.into_iter().take(MAX_RECLAIMED) {
-            coins.extend(spent);
-            limits.evicted += fee;
-            if total(&coins) >= wish + limits.evicted {
-                break;
+        let take_back = |(txid, entry): &(Txid, MempoolEntry)| {
+            let upkeep = Upkeep::merge(self.wallet.still_held(self.children.get(txid)?));
+            let fee = Rival::own(entry).price(upkeep.vbytes()) + limits.rate.of(upkeep.vbytes());
+            Some((total(&upkeep.coins).checked_sub(fee)?, upkeep, fee))
+        };
+        let mut ours = Vec::from_iter(children.filter_map(take_back));
+        ours.sort_by_key(|(gain, ..)| Reverse(*gain));
+        ours.truncate(MAX_RECLAIMED);
+        if Some(ours.iter().map(|(gain, ..)| *gain).sum()) < lacking.iter().copied().min() {
+            return Ok(None);
+        }
+        let (mut wish, mut sent) = (lacking.iter().copied().sum::<Amount>() * 2, None);
+        for (gain, upkeep, fee) in ours {
+            if wish > Amount::ZERO
+                && let Some((txid, fee)) = self.submit_upkeep(&upkeep, fee, node)?
+            {
+                wish = wish.checked_sub(gain).unwrap_or_default();
+                sent = Some((txid, fee + sent.map_or(Amount::ZERO, |(_, earlier)| earlier)));
             }
         }
-        let sources: Vec<_> = coins.into_iter().map(|coin| (coin, None)).collect();
-        let Some(upkeep) = limits.provide(lacking, &sources) else { return Ok(None) };
-        self.submit_upkeep(&upkeep, limits.rate.of(upkeep.vbytes()) + limits.evicted, node)
+        Ok(sent)
     }
 
     /// Works out which children are ours and what they spend, also after a restart. Whoever merely pays our address
@@ -301,17 +311,24 @@ impl Sponsor {
         node: &mut impl Node,
     ) -> Result<(), Error> {
         self.children.values().flatten().for_each(|coin| _ = purse.busy.remove(coin));
-        let all =
-            needs.iter().flat_map(|need| need.children.iter().map(|(txid, entry)| (need.hook, *txid, entry)));
+        let all = needs
+            .iter()
+            .flat_map(|need| need.children.iter().map(|(txid, entry)| (need.anchor, *txid, entry)));
         let unknown: Vec<_> = all.filter(|(_, txid, _)| !self.children.contains_key(txid)).collect();
         let changes: Vec<_> = unknown.iter().map(|(_, txid, _)| OutPoint::new(*txid, 0)).collect();
-        for ((hook, txid, entry), change) in unknown.into_iter().zip(node.outputs(&changes, true)?) {
-            if let Some(change) = change.filter(|change| change.script_pubkey == *self.key.script())
-                && let Some(value) = (change.value + entry.fees.base).checked_sub(HOOK)
-                && let Some(coins) = purse.recognise(value, |coins| {
-                    self.key.draft_child(hook, coins, change.value).compute_txid() == txid
-                })
-            {
+        for ((anchor, txid, entry), change) in unknown.into_iter().zip(node.outputs(&changes, true)?) {
+            // Its change spares us most hashing. Only after a reorganisation can that be spent.
+            let is_it = |coins: &[Coin]| {
+                let value = total(coins) + anchor.coin().amount;
+                change.as_ref().is_none_or(|it| {
+                    it.script_pubkey == *self.key.script() && it.value + entry.fees.base == value
+                }) && self
+                    .key
+                    .draft_child(anchor, coins, entry.fees.base)
+                    .is_some_and(|it| it.compute_txid() == txid)
+            };
+            let count = (0..=MAX_CHILD_COINS).find(|count| anchor.child_vbytes(*count) == entry.vsize);
+            if let Some(coins) = count.and_then(|count| purse.recognise(count, is_it)) {
                 coins.iter().for_each(|coin| _ = purse.busy.remove(coin));
                 self.children.insert(txid, coins);
             }
@@ -325,7 +342,8 @@ impl Sponsor {
         let (mut jobs, mut pledged) = (Vec::new(), needs.iter().map(fee_so_far).sum::<Amount>());
         let for_reshapes = self.wallet.balance().checked_sub(market.kept_for_payouts).unwrap_or_default();
         for need in needs.iter().filter(|need| !market.is_met_by(need)) {
-            let Some(bid) = market.bid_for(need, ours(need).is_some()) else { continue };
+            let mut cheaper = market.bids_for(need, ours(need).map(|(_, entry)| entry));
+            let Some(bid) = cheaper.pop() else { continue };
             let with_this = pledged - fee_so_far(need) + bid.fee(1);
             let refusal = self.refused.get(&need.flight.planned.txid).filter(|(fee, _)| *fee == bid.fee(1));
             if !need.is_pooled && need.flight.signatures().is_none() {
@@ -336,7 +354,7 @@ impl Sponsor {
                 report.give_up(need, Problem::KeptForPayouts);
             } else {
                 let replaced = ours(need).map(|(txid, _)| self.wallet.still_held(&self.children[txid]));
-                jobs.push(Job { need, bid, replaced: replaced.unwrap_or_default() });
+                jobs.push(Job { need, bid, cheaper, replaced: replaced.unwrap_or_default() });
                 pledged = with_this;
             }
         }
@@ -352,29 +370,26 @@ impl Sponsor {
         report: &mut Report,
     ) -> Result<(), Error> {
         let (need, planned) = (job.need, &job.need.flight.planned);
-        let fee = job.bid.fee(coins.len());
-        let child = self.key.child(need.hook, &coins, fee);
-        let txid = child.compute_txid();
         let parent = if need.is_pooled { None } else { need.flight.signed() };
         // A block may have come since the step began. The child of a mined parent would be taken, and be wasted.
         let is_mined = node.outputs(&[planned.inputs[0].outpoint], false)?.iter().all(Option::is_none);
-        let verdict = if is_mined {
-            None
-        } else {
-            Some(node.submit(&Vec::from_iter(parent.into_iter().chain([child])))?)
-        };
-        match verdict {
-            Some(Ok(())) => {
+        let (most, mut refusal) = (job.bid.fee(coins.len()), None);
+        for fee in
+            job.cheaper.iter().map(|bid| bid.fee(coins.len()).min(most)).chain([most]).filter(|_| !is_mined)
+        {
+            let child = self.key.child(need.anchor, &coins, fee);
+            let txid = child.compute_txid();
+            refusal = node.submit(&Vec::from_iter(parent.clone().into_iter().chain([child])))?.err();
+            if refusal.is_none() {
                 purse.free.extend(job.replaced.iter().filter(|coin| !coins.contains(coin)));
                 self.children.insert(txid, coins);
                 report.children.push((planned.txid, txid, fee));
                 return Ok(());
             }
-            Some(Err(reason)) => {
-                self.refused.insert(planned.txid, (job.bid.fee(1), reason.clone()));
-                report.give_up(need, Problem::Refused(reason));
-            }
-            None => {}
+        }
+        if let Some(reason) = refusal {
+            self.refused.insert(planned.txid, (job.bid.fee(1), reason.clone()));
+            report.give_up(need, Problem::Refused(reason));
         }
         purse.free.extend(coins.iter().filter(|coin| !job.replaced.contains(coin)));
         Ok(())
@@ -418,8 +433,8 @@ impl Sponsor {
         let (mut trial, mut lacking, mut promised) = (purse.clone(), Vec::new(), Vec::new());
         for job in jobs {
             match trial.take(&job.bid, &job.replaced).as_deref() {
-                None => lacking.push(value_needed(&job.bid, 1)),
-                Some(&[coin]) if job.replaced.is_empty() => promised.push((coin, value_needed(&job.bid, 1))),
+                None => lacking.push(job.bid.value_needed(1)),
+                Some(&[coin]) if job.replaced.is_empty() => promised.push((coin, job.bid.value_needed(1))),
                 Some(_) => {}
             }
         }

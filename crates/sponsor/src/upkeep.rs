@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use bitcoin::Amount;
-use federation::{FeeRate, coin::Coin};
+use federation::{FeeRate, coin::Coin, transaction::DUST};
 
 use crate::key::{spend_vbytes, total};
 
@@ -28,6 +28,11 @@ pub(crate) struct Upkeep {
 }
 
 impl Upkeep {
+    /// These coins as one.
+    pub fn merge(coins: Vec<Coin>) -> Self {
+        Self { coins, floors: vec![DUST], sharing: 1 }
+    }
+
     pub fn vbytes(&self) -> u64 {
         spend_vbytes(self.coins.len(), self.floors.len())
     }
@@ -47,8 +52,6 @@ impl Upkeep {
 pub(crate) struct Limits {
     pub rate: FeeRate,
     pub max_vbytes: u64,
-    /// The fees of what it takes the place of, which it pays on top.
-    pub evicted: Amount,
 }
 
 impl Limits {
@@ -57,7 +60,7 @@ impl Limits {
     }
 
     fn fee(&self, coins: usize, outputs: usize) -> Amount {
-        self.rate.of(spend_vbytes(coins, outputs)) + self.evicted
+        self.rate.of(spend_vbytes(coins, outputs))
     }
 
     fn is_worth_spending(&self, coin: &Coin) -> bool {

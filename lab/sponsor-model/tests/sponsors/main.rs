@@ -15,6 +15,7 @@ mod world;
 
 mod attacks;
 mod bumps;
+mod pins;
 mod reorganisations;
 mod town;
 mod wallets;

@@ -28,7 +28,7 @@ impl Town {
     }
 
     /// Two empty blocks take the place of the last one, and the market rises.
-    fn replace_the_tip(&mut self, rate: u64) {
+    pub fn replace_the_tip(&mut self, rate: u64) {
         self.ledger.invalidate(self.ledger.chain().tip().hash());
         self.market(rate);
         for _ in 0..2 {
@@ -246,9 +246,9 @@ fn a_coin_from_a_payout_or_its_child_is_split_only_once_that_has_settled() {
     }
 }
 
+/// Bug 588.
 #[test]
-#[should_panic(expected = "the split pins it")]
-fn known_bug_588_a_split_for_stuck_payouts_does_not_pin_the_one_that_has_funded_it() {
+fn a_split_for_stuck_payouts_does_not_pin_the_one_that_has_funded_it() {
     let mut town = Town::unsponsored(params());
     town.sponsors.push(sponsor_model::Modelled::new("p1", 1));
     town.overtaken(60, 20);

@@ -1,6 +1,6 @@
 //! A federation, its sponsors and strangers around one ledger. A block takes ten minutes of the ledger's time.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bitcoin::{
     Amount, Block, OutPoint, ScriptBuf, Transaction, TxIn, TxOut, Txid, absolute::LockTime,
@@ -31,6 +31,8 @@ pub struct Town {
     pub now_us: u64,
     /// Every child that the ledger took from a sponsor: its parent, its id and its fee.
     pub children: Vec<(Txid, Txid, Amount)>,
+    /// Those, and their splits and merges.
+    sponsored: BTreeSet<Txid>,
     serial: u64,
 }
 
@@ -62,6 +64,7 @@ impl Town {
             stranger: Wallet::new(1),
             now_us: 1_800_000_000_000_000,
             children: Vec::new(),
+            sponsored: BTreeSet::new(),
             serial: 0,
         };
         town.world.finish_ceremony();
@@ -164,27 +167,47 @@ impl Town {
         world.report();
     }
 
-    /// One sponsor does a step. Whatever happens, no pair pays beyond the cap.
+    /// One sponsor does a step. No pair pays beyond the cap, but for the very price of an eviction by a child with one coin.
+    /// A stranger can raise that only to the ceiling.
     pub fn step(&mut self, sponsor: usize) -> Report {
-        let state = &self.world.state;
+        let (state, mempool) = (&self.world.state, self.ledger.mempool());
+        let children = mempool.entries().filter(|it| {
+            it.tx.input.iter().any(|it| state.vault().flight_of(&it.previous_output.txid).is_some())
+        });
+        let rivals =
+            Vec::from_iter(children.map(|it| (it.tx.clone(), it.fee, self.with_descendants(it.tx.txid).0)));
         let report = self.sponsors[sponsor].step(state, &mut self.ledger, self.now_us);
         for (parent, child, fee) in &report.children {
             let (planned, entry) = (
                 &state.vault().flight_of(parent).unwrap().planned,
                 self.ledger.mempool().get(*child).unwrap(),
             );
+            let (bid, paid, vbytes) = (state.payout_fee_rate(), planned.fee + *fee, entry.tx.vbytes);
+            let is_its_price = |(rival, own_fee, all_fees): &(Arc<Tx>, u64, u64)| {
+                let price = (all_fees + vbytes).max(own_fee * vbytes / rival.vbytes + 2);
+                (rival.input.iter().any(|it| it.previous_output.txid == *parent)
+                    && !self.waits(rival.txid)
+                    && entry.fee <= price)
+                    && (self.sponsored.contains(&rival.txid)
+                        || paid <= bid.of(planned.vbytes + 65) * 153 / 65)
+            };
             assert!(
-                planned.fee + *fee <= state.payout_fee_rate().of(planned.vbytes + 1_153),
+                paid <= bid.of(planned.vbytes + 1_153)
+                    || entry.tx.input.len() <= 2 && rivals.iter().any(is_its_price),
                 "beyond the cap"
             );
-            assert_eq!(
-                (entry.fee, entry.tx.input[0].previous_output),
-                (fee.to_sat(), planned.hook().unwrap())
-            );
+            let anchor = entry.tx.input[0].previous_output;
+            let is_own = planned
+                .payments
+                .get(anchor.vout as usize)
+                .is_some_and(|it| it.script == *self.sponsors[sponsor].script());
+            assert_eq!((entry.fee, anchor.txid), (fee.to_sat(), *parent));
+            assert!(Some(anchor) == planned.hook() || is_own);
             let scripts: Vec<_> = entry.tx.output.iter().map(|output| &output.script_pubkey).collect();
             assert_eq!(scripts, [self.sponsors[sponsor].script()]);
         }
         self.children.extend(&report.children);
+        self.sponsored.extend(report.children.iter().map(|it| it.1).chain(report.upkeep.map(|it| it.0)));
         report
     }
 
