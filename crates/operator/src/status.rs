@@ -27,7 +27,7 @@ pub struct Status {
     members: Vec<Member>,
     replicas: Replicas,
     alarms: Vec<Alarm>,
-    health: Option<Health>,
+    health: Health,
 }
 
 impl Status {
@@ -58,7 +58,7 @@ impl Status {
 
     /// Whether this member answers polls while too few others do. A signer that starts then cannot catch up.
     fn is_held_up(&self, member: &Member) -> bool {
-        let silent = self.health.as_ref().map_or(&[][..], |health| &health.missing_signers);
+        let silent = &self.health.missing_signers;
         let confirms = self.status.epoch.is_some_and(|epoch| member.epochs.contains(&epoch));
         self.status.unconfirmed_ms.is_some()
             && confirms
@@ -78,7 +78,7 @@ impl fmt::Display for Status {
             _ if status.caught_up => String::new(),
             _ => "; STALE: the gateway is not caught up".to_owned(),
         };
-        write_health(f, self.health.as_ref())?;
+        write_health(f, &self.health)?;
         writeln!(f, "Federation\t{}, rules {}", status.federation_id, status.rules)?;
         writeln!(
             f,
@@ -152,10 +152,9 @@ fn write_retired(f: &mut fmt::Formatter<'_>, alike: &[api::EpochView]) -> fmt::R
         _ => format!("Epoch {}", alike[0].epoch),
     };
     let fate = match (alike[0].key_state, alike[0].holders) {
-        (Some(KeyState::Forfeited), _) => ", FORFEITED".into(),
-        (Some(KeyState::Inherited), Some(heirs)) => format!(", inherited by epoch {heirs}"),
+        (KeyState::Forfeited, _) | (_, None) => ", FORFEITED".into(),
+        (KeyState::Inherited, Some(heirs)) => format!(", inherited by epoch {heirs}"),
         (_, Some(holders)) => format!(", NOT YET INHERITED from the members of epoch {holders}"),
-        (_, None) => String::new(),
     };
     writeln!(f, "{epochs}\tretired{fate}")
 }
@@ -176,17 +175,15 @@ impl LogStatus {
 
 impl fmt::Display for LogStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write_health(f, self.alarms.health.as_ref())?;
+        write_health(f, &self.alarms.health)?;
         write_quorum(f, &self.replicas)?;
         write_replicas(f, &self.replicas)?;
         write_alarms(f, &self.alarms.items)
     }
 }
 
-fn write_health(f: &mut fmt::Formatter<'_>, health: Option<&Health>) -> fmt::Result {
-    let Some(Health { level, title, cause, advice, requests, signer_margin, .. }) = health else {
-        return Ok(());
-    };
+fn write_health(f: &mut fmt::Formatter<'_>, health: &Health) -> fmt::Result {
+    let Health { level, title, cause, advice, requests, signer_margin, .. } = health;
     writeln!(f, "Verdict\t{}: {title}\nCause\t{cause}\nTo do\t{advice}", word(level))?;
     let signers = signer_margin.map_or("unknown".into(), |margin| outlook(margin, "too few"));
     writeln!(f, "Requests\t{}\nSigners\t{signers}\n", word(requests).replace('_', " "))

@@ -33,11 +33,9 @@ pub struct EpochView {
     pub activated_time: Timestamp,
     /// When it retired.
     pub retired_time: Option<Timestamp>,
-    /// Who can sign for its key. Rules 2 do not tell.
-    #[serde(default)]
-    pub key_state: Option<KeyState>,
+    /// Who can sign for its key.
+    pub key_state: KeyState,
     /// The epoch whose members hold the key's shares now. Null once it is forfeited.
-    #[serde(default)]
     pub holders: Option<Epoch>,
 }
 
@@ -61,7 +59,7 @@ impl EpochView {
             last_grace_height: record.last_grace_height,
             activated_time: record.activated_time,
             retired_time: record.retired_time,
-            key_state: Some(key_state),
+            key_state,
             holders: (key_state != KeyState::Forfeited).then(|| state.holders(record.epoch).epoch),
         }
     }

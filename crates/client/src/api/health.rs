@@ -30,7 +30,6 @@ pub struct Status {
     /// For how long no replica has shown this gateway a new block. Null unless that is 5 s or more.
     pub log_stalled_ms: Option<u64>,
     /// For how long the members have confirmed none of the later blocks. Null unless that is 3 s or more.
-    #[serde(default)]
     pub unconfirmed_ms: Option<u64>,
     /// The ledger's network.
     #[schema(value_type = String)]
@@ -46,9 +45,6 @@ pub struct Status {
     /// The median of the members' fee estimates, up to `max_fee_rate`, in satoshis per virtual byte and rounded down.
     pub fee_rate: u64,
     /// The same exactly, in satoshis per 1,000 virtual bytes.
-    // A depositor may use this release with a gateway of rules 2.
-    #[serde(default)]
-    #[schema(required = true)]
     pub fee_rate_kvb: u64,
     /// What an account pays for each withdrawal.
     #[schema(value_type = u64)]
@@ -125,7 +121,6 @@ pub struct Members {
     /// False if this gateway could not show that the answer is the present.
     pub caught_up: bool,
     /// True if it is from blocks that the members have not confirmed. Those, and this position, may never count.
-    #[serde(default)]
     pub unconfirmed: bool,
     /// Every signer that has been in an epoch, or is in the running ceremony.
     pub items: Vec<Member>,
@@ -292,7 +287,6 @@ pub struct Replica {
     /// or `signer NAME (ahead)` if that one claims blocks that the replica lacks, or `signer NAME (unsure)` if it cannot deny any.
     pub waits_for: Vec<String>,
     /// The other voting replicas that it has no link to, while it votes. Neither can vote for the other's blocks.
-    #[serde(default)]
     pub no_link_to: Vec<String>,
     /// Whether it may be switched off. It is never `for_good`.
     pub switch_off: SwitchOff,
@@ -314,10 +308,8 @@ pub struct Alarm {
     /// What is wrong, in a sentence.
     pub message: String,
     /// The same in a few words.
-    #[serde(default)]
     pub title: String,
     /// The first thing to do about it.
-    #[serde(default)]
     pub advice: String,
 }
 

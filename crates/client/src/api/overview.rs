@@ -18,9 +18,8 @@ pub struct Alarms {
     pub caught_up: bool,
     /// The most urgent first.
     pub items: Vec<Alarm>,
-    /// The verdict. A gateway of rules 2 gives none.
-    #[serde(default)]
-    pub health: Option<Health>,
+    /// The verdict.
+    pub health: Health,
 }
 
 /// One verdict on the whole federation.

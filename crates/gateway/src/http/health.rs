@@ -30,7 +30,7 @@ pub(super) async fn alarms(
         Alarms {
             position: view.named(state.position()),
             caught_up,
-            health: Some(evidence.health()),
+            health: evidence.health(),
             items: evidence.alarms,
         }
     };

@@ -26,9 +26,10 @@ fn truth(kind: &str, path: &str, body: Value) -> Value {
     let path: Vec<_> = path.split('/').collect();
     match kind {
         "status" => json!({
-            "federation_id": "11".repeat(32), "rules": 2, "volume": 0, "position": 1, "time": 1, "history_after": 0,
+            "federation_id": "11".repeat(32), "rules": federation::RULES, "volume": 0, "position": 1, "time": 1, "history_after": 0,
             "caught_up": true, "network": "regtest", "epoch": 0, "deposit_address": OURS, "settled_height": 1, "tip": 1,
-            "fee_rate": 1, "withdrawal_fee": 1_000, "deposit_fee": 0, "halted": false, "next_sequence": 0, "ceremony": 0,
+            "fee_rate": 1, "fee_rate_kvb": 1_000,
+            "withdrawal_fee": 1_000, "deposit_fee": 0, "halted": false, "next_sequence": 0, "ceremony": 0,
             "pause": {"paused": false, "votes": []}, "sweeps": [], "params": Params::default(),
         }),
         "quote" => json!({"position": 1, "fee": 1_000, "max_fee": 5_000}),
