@@ -20,7 +20,7 @@
 - The check of blame has gained a wait after its scene's last assertion, and lost nothing.
 - `lean` tells a smaller lie, which is stricter.
 - The rival cuts excuse only a replica that could rightly vote.
-- **`cut_without_dave` is weaker:** it used to demand the wait, and now passes any vote. It is not the test of that rule, which the rival cuts still hold.
+- **`cut_without_dave` is weaker:** it used to demand the wait, and now passes any vote. It is not the test of that rule, which the rival cuts still hold. It has since got their condition: a replica may vote only if two signers took the cut after it.
 - The commit that mended the check of blame also put a hex key after `hex:` in `a_proven_address_comes_with_its_fee_…`, where an `ll1…` name had stood. Its assertion is the same.
 
 **Cost.** Nothing.

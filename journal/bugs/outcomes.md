@@ -232,8 +232,8 @@ These were read against their earlier forms. No seed or time limit has changed, 
 | [508](508-a-head-leaves-out-the-engines-blocks.md) | `…_if_the_members_come_from_images` kills the last replica once it has served the confirmed blocks, and no longer waits for its archive | Stricter than its last form. It does not meet [640](640-a-voter-without-the-certificate.md), as its first could, and that bug has its own expected failure. The demands are the same, and two new tests add harsher faults |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | The two tests `a_confirmed_entry_outlives_…` of the replicas' disks empty the engine of the replica that keeps its log | Their demands are the same. They no longer meet [640](640-a-voter-without-the-certificate.md) by chance. No second reader has checked them |
 | [445](445-two-fork-tests-failed-on-a-busy-host.md) | The test of a gateway's clock waits until the other gateway shows the block | The old form asked for more than promise C1. But by then the tested gateway nearly always has the block too, so **the new one may miss a gateway that does not wait.** It should be seen to fail |
-| [445](445-two-fork-tests-failed-on-a-busy-host.md) | `Devnet::cut` leaves out any signer whose stop is refused with a doubt | **No:** a false refusal passes |
-| [445](445-two-fork-tests-failed-on-a-busy-host.md) | `deposit_burst` pays about ten accounts, where it paid 10,000 | **No:** the load is lighter |
+| [445](445-two-fork-tests-failed-on-a-busy-host.md) | `Devnet::cut` leaves out any signer whose stop is refused with a doubt | It was not, since a false refusal passed. Any refusal fails again, unless the caller has named that signer |
+| [445](445-two-fork-tests-failed-on-a-busy-host.md) | `deposit_burst` pays about ten accounts, where it paid 10,000 | It was not. It pays 10,000 again, each in a transaction of its own, so the burst takes two blocks |
 | [450](450-unsure-signers-stopped-the-log.md) | In `a_member_that_has_stopped_for_a_cut_denies_no_block_after_a_restart`, the other three signers are emptied, and no waiver is demanded | Its faults are harsher, and its demand is the promise. But the old form failed at once on a denial. **The new one may pass with bug [325](325-a-stopped-signer-denied-every-block.md) back,** if that signer's blocks reach the replicas before they vote. It should be seen to fail |
 | [538](538-an-audit-of-a-dropped-branch.md) | Two tests in `gateway/reserves.rs` use `settle_truly`, so their members confirm the log | Yes. Every assertion is kept. The old form passed an audit with all signers dead, which now fails on purpose |
 | [538](538-an-audit-of-a-dropped-branch.md) | `assert_is_found_out`, with its three tests, and `an_audit_counts_a_coin_once_…` are unchanged, and their signers stay dead | **No:** `ok` is now false whatever the lie. They still demand that the block or coin is listed, but no test shows that a misreported block fails an audit. They now also demand a `failure.reason` other than that silence |

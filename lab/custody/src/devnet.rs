@@ -108,6 +108,9 @@ enum Command {
         /// All the replicas of the next volume, such as b3-b6.
         #[arg(long, value_name = "LIST")]
         replicas: String,
+        /// Signers that must not stop, since their disks were emptied or damaged, such as s2,s5.
+        #[arg(long, value_name = "LIST")]
+        without: Option<String>,
     },
     /// Give signers that have been rotated out new keys and cards, and restart them.
     Renew {
@@ -256,8 +259,9 @@ async fn execute(command: Command) -> Result<(String, serde_json::Value)> {
             devnet.list_mirrors()?;
             carried(format!("volume {} is open", vote.volume), &vote)
         }
-        Command::Cut { folder, replicas } => {
-            let cut = open(&folder.dir)?.cut(&expand_replicas(&replicas)?)?;
+        Command::Cut { folder, replicas, without } => {
+            let left_out = without.as_deref().map(expand_names).transpose()?.unwrap_or_default();
+            let cut = open(&folder.dir)?.cut(&expand_replicas(&replicas)?, &left_out)?;
             Ok((
                 format!(
                     "the log is cut after block {}, and goes on in volume {}",

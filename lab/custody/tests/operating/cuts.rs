@@ -15,6 +15,15 @@ const BOB: usize = 1;
 const CAROL: usize = 2;
 const DAVE: usize = 3;
 
+impl Machine {
+    /// When this node took the cut, and what it has logged since.
+    fn since_the_cut(&self, role: &str) -> Option<(String, String)> {
+        let log = fs::read_to_string(self.file(&format!("{role}.log"))).unwrap();
+        let (before, later) = log.split_once("has taken a cut")?;
+        Some((before.lines().last()?.split(' ').next()?.into(), later.into()))
+    }
+}
+
 impl Founders {
     /// Carol and Dave lose their replicas, keys and all, and make new ones.
     async fn lose_two_replicas(&mut self) {
@@ -107,13 +116,16 @@ impl Founders {
         }
         self.operators[ALICE].hot.start("gateway");
         for operator in self.operators[..DAVE].iter().filter(|_| is_careful) {
-            // One that has heard two signers before those took the cut needs no waiver.
-            let waits_or_votes = async || {
-                let log = fs::read_to_string(operator.hot.file("bulletin.log")).unwrap();
-                let votes = log.split_once("has taken a cut")?.1.contains("voting height");
+            // It may vote only if it has heard two signers as caught up, before those took the cut.
+            let waits_or_may_vote = async || {
+                let (time, later) = operator.hot.since_the_cut("bulletin")?;
+                let is_later =
+                    |it: &&Operator| it.hot.since_the_cut("signer").is_none_or(|(its, _)| its > time);
+                let may_vote = self.operators[..DAVE].iter().filter(is_later).count() >= 2;
+                let votes = may_vote && later.contains("voting height");
                 (votes || operator.replica_says().await?.contains("signer dave")).then_some(())
             };
-            eventually("a replica to vote, or to wait for Dave", waits_or_votes).await;
+            eventually("a replica to wait for Dave", waits_or_may_vote).await;
             operator.hot.run("echo 'dave, signer dave' >bulletin-data/bulletin/vote-without-witnesses").await;
         }
         self.alice().await_json("status", "/caught_up", true).await;

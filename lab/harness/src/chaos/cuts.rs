@@ -96,7 +96,7 @@ impl World {
         signers.retain(|name| name != TWIN);
         let down: Vec<String> = signers.choose_multiple(rng, signers.len() / 2).cloned().collect();
         self.machines.hands().await.kill(&down)?;
-        let cut = block_in_place(|| devnet.cut(replicas))?;
+        let cut = block_in_place(|| devnet.cut(replicas, &[]))?;
         ensure!(cut.term == term, "the cut ends term {}, and not term {term}", cut.term);
         (self.say)(format!("cut after block {}, to {}", cut.position, replicas.join(" ")));
         self.machines.hands().await.start(&down)?;

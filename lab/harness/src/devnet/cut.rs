@@ -13,9 +13,9 @@ use super::{
 };
 
 impl Devnet {
-    /// Stops every signer whose records are not in doubt, and goes on with these replicas. Running nodes take the cut by themselves.
-    /// It blocks, and needs no running node.
-    pub fn cut(&self, replicas: &[String]) -> Result<Cut> {
+    /// Stops every signer that has records and is not `left_out`, and goes on with these replicas. Any refusal to stop is an
+    /// error. Running nodes take the cut by themselves. It blocks, and needs no running node.
+    pub fn cut(&self, replicas: &[String], left_out: &[String]) -> Result<Cut> {
         let work = tempfile::Builder::new().prefix("cutting-").tempdir_in(&self.dir)?;
         let file = |name: &str, kind: &str| work.path().join(format!("{name}.{kind}")).display().to_string();
         let config = |name: &str| format!("--config={name}/{CONFIG}");
@@ -29,15 +29,12 @@ impl Devnet {
         ensure!(replicas.len() >= least, Usage(format!("there must be at least {least} replicas")));
 
         let mut signers = self.names(Role::Signer);
-        signers.retain(|name| self.data_dir(name).join("records").exists());
+        signers.retain(|name| !left_out.contains(name) && self.data_dir(name).join("records").exists());
         let stop = |name: String| {
             let words = ["stop", "--yes", "--not-restored", &config(&name), "--out", &file(&name, "stop")];
-            match self.cut_step(&words, []) {
-                Err(refusal) if refusal.to_string().contains("--join") => None,
-                stop => Some(stop.map(|stop| (name, stop))),
-            }
+            self.cut_step(&words, []).map(|stop| (name, stop))
         };
-        let stopped: Vec<_> = signers.into_par_iter().filter_map(stop).collect::<Result<_>>()?;
+        let stopped: Vec<_> = signers.into_par_iter().map(stop).collect::<Result<_>>()?;
         let (signers, stops): (Vec<String>, Vec<Value>) = stopped.into_iter().unzip();
         let highest =
             signers.iter().zip(&stops).max_by_key(|(_, it)| (it["term"].as_u64(), it["position"].as_u64()));

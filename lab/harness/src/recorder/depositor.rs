@@ -47,7 +47,7 @@ impl Depositor {
                     return self.open_and_pay(&openers.secret(0), account, amount, stale, habits).await;
                 }
                 // The checker reads deposits off the chain, so one that fails here is simply not one.
-                let _ledger_is_down = self.deposit(&self.address(stale), account, amount, 1).await;
+                let _ledger_is_down = self.deposit(&self.address(stale), account, amount).await;
             }
         }
     }
@@ -95,18 +95,11 @@ impl Depositor {
         last
     }
 
-    /// One transaction, with this many deposits, each followed by its memo. Returns the first.
-    pub(super) async fn deposit(
-        &self,
-        key: &Key,
-        account: Key,
-        amount: Amount,
-        count: usize,
-    ) -> Result<OutPoint> {
+    /// One transaction, with the deposit and its memo.
+    pub(super) async fn deposit(&self, key: &Key, account: Key, amount: Amount) -> Result<OutPoint> {
         let payment = TxOut { value: amount, script_pubkey: key.script() };
         let memo = TxOut { value: Amount::ZERO, script_pubkey: Memo::Account(account).script() };
-        let outputs = vec![[payment, memo]; count].concat();
-        Ok(OutPoint::new(self.ledger.pay(&outputs, true).await?.compute_txid(), 0))
+        Ok(OutPoint::new(self.ledger.pay(&[payment, memo], true).await?.compute_txid(), 0))
     }
 
     /// The active key or, if `stale`, the oldest whose grace window is open.
