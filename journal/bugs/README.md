@@ -341,6 +341,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 772 | [A Bitcoin node's delay counts three times in a withdrawal's wait](772-a-nodes-delay-counts-three-times.md) | partly fixed | Signatures reach the log later, by the node's answer. |
 | 773 | [A queue of payouts called up every stand-by](773-a-queue-called-up-stand-bys.md) | fixed | A lying lead can take nearly a wave over each payout of a queue. |
 | 800 | [A sponsor's own child pinned a payout](800-a-sponsors-own-child-pinned-a-payout.md) | fixed | One block, and a merge's fee. |
+| 801 | [A log that nobody read froze a node](801-an-unread-log-froze-a-node.md) | partly fixed | A thread, and a switch to it for each line. |
 
 ## What the fixes cost together
 

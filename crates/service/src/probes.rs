@@ -37,6 +37,10 @@ static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
         "process_received_bytes_total",
         "From the log, the ledger node or other signers."
     );
+    metrics::describe_counter!(
+        "process_lost_log_lines_total",
+        "Dropped since the log's reader did not keep up."
+    );
     // Histograms keep every sample until they are drained, even if nobody ever scrapes them.
     let upkeep = handle.clone();
     std::thread::spawn(move || {
