@@ -342,6 +342,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 773 | [A queue of payouts called up every stand-by](773-a-queue-called-up-stand-bys.md) | fixed | A lying lead can take nearly a wave over each payout of a queue. |
 | 800 | [A sponsor's own child pinned a payout](800-a-sponsors-own-child-pinned-a-payout.md) | fixed | One block, and a merge's fee. |
 | 801 | [A log that nobody read froze a node](801-an-unread-log-froze-a-node.md) | partly fixed | A thread, and a switch to it for each line. |
+| 802 | [With the first name server down, no named host was reached](802-a-slow-name-server-hid-every-host.md) | fixed | While lookups are slow, a host that has moved is tried once more at its old address. |
 
 ## What the fixes cost together
 

@@ -83,6 +83,7 @@ impl Client {
         let (url, login) = Login::parse(url)?;
         let http = reqwest::Client::builder()
             .no_proxy()
+            .dns_resolver(Arc::new(service::Names))
             .redirect(reqwest::redirect::Policy::none())
             .tcp_nodelay(true)
             .connect_timeout(CONNECT_TIMEOUT)
@@ -197,6 +198,7 @@ impl Client {
         (user, password): &(String, String),
         calls: &impl Serialize,
     ) -> Result<Vec<u8>, Error> {
+        service::Names::learn(&self.url).await;
         let post = self.http.post(self.url.clone()).basic_auth(user, Some(password));
         let request = post.json(calls).build()?;
         let bytes = request.body().and_then(|body| body.as_bytes()).map_or(0, <[u8]>::len);

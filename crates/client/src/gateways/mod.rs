@@ -186,6 +186,7 @@ impl Client {
         let locations: Vec<_> = gateways.into_iter().map(Location::new).collect();
         let mut http = reqwest::Client::builder()
             .no_proxy()
+            .dns_resolver(Arc::new(service::Names))
             .redirect(Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT);
@@ -527,7 +528,10 @@ async fn ask<T: DeserializeOwned>(request: RequestBuilder, max_bytes: usize) -> 
 }
 
 async fn send(request: RequestBuilder) -> Result<Response, Error> {
-    let response = request.send().await?;
+    let (http, request) = request.build_split();
+    let request = request?;
+    service::Names::learn(request.url()).await;
+    let response = http.execute(request).await?;
     if response.status().is_success() {
         return Ok(response);
     }
