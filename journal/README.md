@@ -15,6 +15,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 3 | [Key generation](03-key-generation.md) | Dealings go on the log, anyone can judge a complaint, and absent members' shares are escrowed. | Yes |
 | 4 | [Operators and their keys](04-operators-and-keys.md) | Whatever leads to a signature reads the certified log, and signers' key files expire. | Yes |
 | 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. | Yes |
+| 167 | [What the proofs cover](167-what-the-proofs-cover.md) | Order with fixed early members needs only the standard proof. That a signature confirms its block has none that we found. | Yes |
 
 ## The rules and their upgrades
 
