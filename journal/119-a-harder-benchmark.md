@@ -16,4 +16,4 @@ A bot that has no descriptor left skips its call, so the report gives the rate t
 
 ## A failure
 
-Two small federations at five providers, run at once on two processors, both failed their tests. One of them alone takes 1.1 processors. In the report that we read, the benchmark's own thread had stood still for 6.4 s, the log for 69 s, and 214 requests were never decided. No promise broke. So these tests have a step of their own in CI, with three processors each.
+Two small federations at five providers, run at once on two processors, both failed their tests. One of them alone takes 1.1 processors. In the report that we read, the benchmark's own thread had stood still for 6.4 s, the log for 69 s, and 214 requests were never decided. No promise broke. So the new tests at five providers have a step of their own in CI, with three processors each. The older tests of the benchmark first moved there too, which a second reader found milder than before, and they are back.

@@ -16,6 +16,7 @@ mod proxy;
 mod recovery;
 mod scenarios;
 mod spoilers;
+mod strains;
 
 use std::process::{Command, Output};
 
