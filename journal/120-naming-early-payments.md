@@ -25,9 +25,13 @@ One member's word would be proof enough. It takes n − t + 1, so that liars can
 
 We first meant to delete the rule by height. But a member reports its tip before it has read the block, and after a long absence it reads for minutes. A flood can also fill its list. In those cases the old rule holds, without the stamp. A vote for a deep block shows that its author has read all that confirms it, so this needs no new word from members.
 
+That was wrong twice, as a reader and a tester found within half an hour. Votes under rules 4 had named nothing, so the first openings after the upgrade took payments in shallow blocks ([810](bugs/810-an-opening-at-the-upgrade-took-a-payment.md)). And when more addresses are watched, a member votes once it has read the deep block again, before the shallow ones. In both cases the numbers that nobody had looked for now go by the tip of that moment. Applying that to all numbers would have been simpler, but the very first opening makes a step, and would have lost the guarantee for sound payments.
+
 After an outage the opening could come before any report. It is now deferred until t members have reported since.
 A leader that holds reports back for less than `presence_ms` widens the window by that much.
 
 ## The checkers
 
 The outside checker believed `opening_tip` without a bound. It and the lab's now believe a tip only up to the highest that a report had named, and a `paid_early` only if a report had that name. Both give the reserve back what an abandoned move was planned to cost.
+
+Neither can tell that a tip is too low, since no report names a shallow block. A seeded test of the state machine judges that by the order of payments, reports and openings alone.

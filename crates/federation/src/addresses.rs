@@ -94,13 +94,20 @@ impl State {
     /// The payer has been debited.
     pub(crate) fn open_address(&mut self, request: Request, owner: Key, fee: Amount) {
         if self.needs_a_step() {
-            self.settlement.watched_addresses += self.params.address_step as u32;
+            self.watch_more_addresses(self.params.address_step as u32);
             self.settlement.has_stepped = true;
         }
         self.accounts.open_address(owner);
         let number = AddressNumber(self.opened_addresses());
         self.note_opening(number);
         self.emit(Event::AddressOpened { request, owner, number, fee });
+    }
+
+    pub(crate) fn watch_more_addresses(&mut self, more: u32) {
+        if more > 0 {
+            self.note_unread_above(AddressNumber(self.settlement.watched_addresses));
+            self.settlement.watched_addresses += more;
+        }
     }
 
     fn needs_a_step(&self) -> bool {

@@ -65,6 +65,8 @@ pub(crate) struct Named {
     all: OrdMap<u64, (AddressNumber, Height)>,
     /// Whether an honest member had more names than fit a report.
     is_behind: bool,
+    /// Members have not looked for payments to higher numbers than this, in the blocks up to this height.
+    unread: (AddressNumber, Height),
 }
 
 impl EarlyPayments {
@@ -128,12 +130,22 @@ impl State {
         fresh.nth(active.committee.threshold() - 1).is_some()
     }
 
+    /// Members look for payments to the numbers above `last` only from now on. They may vote for a deep block before they
+    /// have read the shallow ones again, so no vote shows that those have been looked through.
+    pub(crate) fn note_unread_above(&mut self, last: AddressNumber) {
+        let (above, through) = self.named.unread;
+        let above = if through > self.agreed_height() { above.min(last) } else { last };
+        self.named.unread = (above, through.max(self.tip()));
+    }
+
     /// Notes how far the ledger has come, as this number is opened.
     pub(crate) fn note_opening(&mut self, number: AddressNumber) {
         // Those who voted for the agreed block had read all that confirms it, and have named what that holds.
         let is_named =
             self.agreed_height() + self.params.confirmation_depth > self.tip() && !self.named.is_behind;
-        let (tip, time_s) = (if is_named { self.agreed_height() } else { self.tip() }, u32::MAX.into());
+        let tip = if is_named { self.agreed_height() } else { self.tip() };
+        let (above, through) = self.named.unread;
+        let (tip, time_s) = (if number > above { tip.max(through) } else { tip }, u32::MAX.into());
         if self.early.tip_of(number) != Some(OpeningTip { tip, time_s }) {
             self.early.tips.insert(number, OpeningTip { tip, time_s });
             self.emit(Event::OpeningTip { number, tip, time_s });

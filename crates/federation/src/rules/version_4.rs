@@ -6,10 +6,10 @@ use bitcoin::Network;
 use imbl::Vector;
 
 use crate::{
-    Digest, Params, Position, RULES, Rules, State, Timestamp, Uptime, Volume, accounts::Accounts,
-    basis::RecentBlocks, bequests::Bequests, ceremony::Ceremony, coin::Coin, dust::DustAddresses,
-    early::Named, epochs::Epochs, governance::Motions, held::HeldDeposits, planner::LeftCoins,
-    settlement::Settlement,
+    AddressNumber, Digest, Params, Position, RULES, Rules, State, Timestamp, Uptime, Volume,
+    accounts::Accounts, basis::RecentBlocks, bequests::Bequests, ceremony::Ceremony, coin::Coin,
+    dust::DustAddresses, early::Named, epochs::Epochs, governance::Motions, held::HeldDeposits,
+    planner::LeftCoins, settlement::Settlement,
 };
 
 /// A snapshot's rules and pages, and the state's fields up to the held deposits.
@@ -29,8 +29,9 @@ pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
 
 /// The state as today's rules go on from it.
 pub(crate) fn take_over(mut state: State) -> State {
-    // Version 4 kept a time here.
-    state.early.resumed_at = Position(0);
+    // Members change their release, which is an outage. And under version 4 they named no early payment.
+    state.early.resumed_at = state.position + 1;
+    state.note_unread_above(AddressNumber(0));
     state.presume_dust_addresses();
     State { rules: RULES, ..state }
 }

@@ -13,6 +13,8 @@ use federation::{
     settlement::{Memo, Report},
     withdrawals::{Deferral, Refusal},
 };
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use crate::world::{BTC, World, sats};
 
@@ -299,6 +301,68 @@ fn a_payment_that_members_have_yet_to_name_is_held_by_its_height() {
         let thief = open(&mut world);
         world.settle();
         assert_eq!((world.balance(thief), held(&world)[0]), (0, (50_000, HoldReason::NoMemo)));
+    }
+}
+
+/// After a step, a member votes as soon as it has read the deep block again, and the shallow ones come later.
+#[test]
+fn a_payment_that_was_mined_before_its_number_was_watched_goes_to_no_stranger() {
+    for is_amended in [false, true] {
+        let mut world = world();
+        world.pay(&script(&world, 0, 5), &[50_000], None);
+        world.advance(1);
+        if is_amended {
+            let params = [("address_step".into(), 100)].into();
+            world.vote(Action::Amend(federation::Amendment { params, ..world.state.amendment() }.into()));
+        }
+        let _ = [(); 4].map(|()| open(&mut world));
+        world.mine();
+        let report = Report { unable: Vec::new(), ..world.honest_report() };
+        (0..4).for_each(|member| world.say(member, Statement::Report(report.clone())));
+        world.step();
+        let thief = open(&mut world);
+        world.settle();
+        assert_eq!((world.balance(thief), held(&world)), (0, vec![(50_000, HoldReason::NoMemo)]));
+    }
+}
+
+/// Judged by the order of things alone. Members read at once or lag, and up to five blocks are mined again.
+#[test]
+fn in_any_order_a_reported_payment_goes_to_no_later_opener_and_a_sound_one_to_its_owner() {
+    for seed in 0..40 {
+        let (mut world, mut rng) = (world(), ChaCha20Rng::seed_from_u64(seed));
+        // Lagging members cost a sound payment only if its block is replaced too, so each run has one of the two.
+        let lags = seed % 2 == 0;
+        let (mut early, mut sound) = (Vec::new(), Vec::new());
+        for _ in 0..40 {
+            let opened = i64::from(world.state.opened_addresses());
+            match rng.gen_range(0..5) {
+                0 => {
+                    early.push(world.pay(&script(&world, 0, opened + rng.gen_range(1..=4)), &[50_000], None))
+                }
+                1 if opened > 0 => {
+                    sound.push(world.pay(&script(&world, 0, rng.gen_range(1..=opened)), &[50_000], None))
+                }
+                2 if !lags && world.tip() > world.state.agreed_height() + 4 => {
+                    let depth = rng.gen_range(1..=5);
+                    let lost = world.reorganise(depth);
+                    (0..depth).for_each(|_| world.mine_these(Vec::new()));
+                    world.mine_these(lost);
+                }
+                _ => {
+                    let (_, owner) = world.stranger();
+                    let request = opening(&mut world, &owner);
+                    world.ask(&request);
+                    continue;
+                }
+            }
+            world.mine();
+            if lags && rng.gen_bool(0.6) { world.report_only_the_tip() } else { world.report() }
+        }
+        world.advance(8);
+        let is_held = |payment| world.state.held_deposit(payment).is_some();
+        assert!(!early.is_empty() && early.iter().all(is_held), "seed {seed}: a stranger has it");
+        assert!(!sound.iter().any(is_held), "seed {seed}: a sound payment is held");
     }
 }
 

@@ -171,6 +171,23 @@ fn a_fresh_opening_claims_only_what_was_mined_after_it() {
     assert!(balance(1) == 0 && balance(2) > 400_000 && world.state.held_deposits().count() == 1);
 }
 
+/// The members' last votes were cast under rules 4, which named nothing. Restarted signers tell their tip before they have read.
+#[test]
+fn the_first_opening_after_the_upgrade_claims_nothing_that_was_mined_before_it() {
+    let mut world = take_over("openings");
+    let script = world.state.active().unwrap().group_key.at(AddressNumber(3)).unwrap().script();
+    world.pay(&script, &[500_000], None);
+    // The state holds nothing of a shallow block, so this may as well have been in the last one.
+    let (payment, ..) = world.mempool.pop().unwrap();
+    world.chain.last_mut().unwrap().txdata.push(payment);
+    world.step();
+    world.report_only_the_tip();
+    let request = crate::addresses::opening(&mut world, &BOB);
+    assert!(matches!(world.ask(&request), Some(Event::AddressOpened { number: AddressNumber(3), .. })));
+    world.settle();
+    assert_eq!((world.balance(BOB), world.state.held_deposits().count()), (0, 2));
+}
+
 #[test]
 fn held_deposits_whose_moves_were_in_flight_are_released() {
     let mut world = take_over("held");
@@ -184,6 +201,7 @@ fn held_deposits_whose_moves_were_in_flight_are_released() {
 
 #[test]
 fn no_approval_outlives_the_upgrade_whether_or_not_it_was_handed_in() {
+    assert_eq!(take_over("from-3-open-motion").state.open_motions().count(), 0);
     let mut world = take_over("open-motion");
     assert_eq!(world.state.open_motions().count(), 0);
 

@@ -380,6 +380,12 @@ impl World {
         self.post_as_everyone(&self.honest_report());
     }
 
+    /// The members' nodes have every block, and they have read none.
+    pub fn report_only_the_tip(&mut self) {
+        self.post_as_everyone(&Report { blocks: Vec::new(), unable: Vec::new(), ..self.honest_report() });
+        self.step();
+    }
+
     fn post_as_everyone(&mut self, report: &Report) {
         for member in 0..self.members.len() {
             if self.members[member].up && self.state.is_serving(&self.members[member].card.identity) {

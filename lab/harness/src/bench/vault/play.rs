@@ -323,6 +323,9 @@ impl<'a> World<'a> {
                 Event::BlockSettled { height, .. } => self.miner.prune_up_to(*height),
                 // It is no longer ours.
                 Event::CoinLeft { coin, .. } => drop(self.miner.coins.remove(&coin.outpoint)),
+                Event::CoinRecovered { coin, .. } => {
+                    self.miner.coins.insert(coin.outpoint, coin.amount);
+                }
                 _ => {}
             }
         }
