@@ -169,7 +169,7 @@ fn lowest_proven_tip(history: &History, activated: Position) -> Height {
     let entries =
         history.log.iter().take_while(|block| block.position <= activated).flat_map(|block| &block.entries);
     let proofs = entries.filter_map(|entry| match entry.body() {
-        Body::Statement(Statement::ShareProof { ceremony, observation, .. }) => {
+        Body::Statement(Statement::ShareProof { ceremony, observation, .. }) if !ceremony.is_bequest() => {
             Some((std::cmp::Reverse(*ceremony), observation.tip))
         }
         _ => None,
