@@ -24,3 +24,5 @@
 - The commit that mended the check of blame also put a hex key after `hex:` in `a_proven_address_comes_with_its_fee_…`, where an `ll1…` name had stood. Its assertion is the same.
 
 **Cost.** Nothing.
+
+**That condition was too strict, and failed the upgrades from rules 2 and 3.** There the replicas have come through an upgrade, which leaves the time of their first start in their environment. The new start at a cut inherits it, so they count as older than the cut's segment, and vote at once. That is sound, since such a process can have forgotten no vote in it. The test now allows it in those two chains only.

@@ -89,7 +89,7 @@ impl Founders {
     }
 
     /// A cut that changes nothing, under these rules, while Dave's machine is down. He has only been sent the file.
-    pub async fn cut_without_dave(&mut self, rules: Rules) {
+    pub async fn cut_without_dave(&mut self, rules: Rules, have_upgraded: bool) {
         for role in ["signer", "bulletin"] {
             self.operators[DAVE].hot.kill(role).await;
         }
@@ -116,12 +116,13 @@ impl Founders {
         }
         self.operators[ALICE].hot.start("gateway");
         for operator in self.operators[..DAVE].iter().filter(|_| is_careful) {
-            // It may vote only if it has heard two signers as caught up, before those took the cut.
+            // It may vote only if it has heard two signers as caught up, before those took the cut. But a process that
+            // has come through an upgrade still knows that it has run since before the cut, and so has forgotten no vote.
             let waits_or_may_vote = async || {
                 let (time, later) = operator.hot.since_the_cut("bulletin")?;
                 let is_later =
                     |it: &&Operator| it.hot.since_the_cut("signer").is_none_or(|(its, _)| its > time);
-                let may_vote = self.operators[..DAVE].iter().filter(is_later).count() >= 2;
+                let may_vote = have_upgraded || self.operators[..DAVE].iter().filter(is_later).count() >= 2;
                 let votes = may_vote && later.contains("voting height");
                 (votes || operator.replica_says().await?.contains("signer dave")).then_some(())
             };

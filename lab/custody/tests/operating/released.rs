@@ -36,7 +36,9 @@ async fn all_that_earlier_releases_have_stored_opens_whole() {
     let (requests, held) = gather_a_past(&mut founders, &payer, first.rules).await;
     let mut accepted: Vec<Accepted> = vec![(0, requests[0].amount.to_sat())];
     // Depositors change their client first. It follows a request that the old one has saved, and works with an old gateway.
-    founders.depositor.set("RELEASE", &ours.binary).step("adopt-release").await;
+    // For a gateway of rules 2, the newest such client is that of rules 4.
+    let client = releases.iter().rfind(|it| first.rules.0 > 2 || it.rules.0 <= 4).unwrap();
+    founders.depositor.set("RELEASE", &client.binary).step("adopt-release").await;
     assert!(founders.depositor.step("withdraw").await.contains("The members vouch for that."));
     founders.depositor.step("deposit").await;
     founders.assert_pays().await;

@@ -149,7 +149,7 @@ async fn a_machine_that_has_missed_a_cut_and_the_upgrade_comes_back() {
     let mut founders = Founders::found().await;
     let reader = Payer::new(&founders).await;
     pass_through(&mut founders, &reader, earlier).await;
-    founders.cut_without_dave(old()).await;
+    founders.cut_without_dave(old(), earlier.len() > 1).await;
     founders.install(next).await;
     founders.alice().step("propose-upgrade").await;
     founders.vote_unchecked([0, BOB, CAROL]).await;
