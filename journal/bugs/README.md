@@ -271,7 +271,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 478 | [The example bridge's books stay wrong, and it fails orders that would be payable](478-the-bridge-keeps-a-cursor-without-the-past.md) | fixed | An order that will fail can wait for an earlier one first. |
 | 479 | [A dead gateway hides a quote's refusal, and a deposit's fee](479-a-dead-gateway-hides-a-refusal.md) | fixed | While the honest gateways are down, a liar can end the wait for a quote. Nothing is signed then. |
 | 480 | [A restored gateway lists released dust twice](480-released-dust-is-listed-twice.md) | fixed | See 621. |
-| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | fixed | One entry of the state for each address with counted dust. |
+| 481 | [The descriptors miss counted dust](481-descriptors-miss-counted-dust.md) | partly fixed | One entry of the state for each address with counted dust. |
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |

@@ -26,8 +26,20 @@ pub(crate) struct CountedDust {
     pub(crate) released: OrdSet<OutPoint>,
 }
 
-/// The addresses that counted dust may lie at. Only those that members watch can be paid, so their number bounds this.
-pub(crate) type DustAddresses = OrdSet<(KeyId, AddressNumber)>;
+/// The addresses that counted dust may lie at.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct DustAddresses {
+    /// Each has taken a payment of its own, and only watched ones can be paid.
+    noted: OrdSet<(KeyId, AddressNumber)>,
+    /// Rules 4 noted none. So for each key that had such dust then, this is the last address that was watched.
+    presumed: BTreeMap<KeyId, AddressNumber>,
+}
+
+impl DustAddresses {
+    fn contains(&self, key: KeyId, number: AddressNumber) -> bool {
+        self.noted.contains(&(key, number)) || self.presumed.get(&key) >= Some(&number)
+    }
+}
 
 impl CountedDust {
     pub(crate) fn value(&self) -> Amount {
@@ -54,10 +66,11 @@ impl State {
         tallies.map(|(key, tally)| (*key, self.watched_key(*key).expect("it was paid"), *tally))
     }
 
-    /// The output keys of all addresses that may hold counted dust that is still owed.
+    /// The output keys of the addresses that are noted for counted dust that is still owed.
     pub fn counted_dust_keys(&self) -> impl Iterator<Item = Key> {
         self.counted_dust().filter(|(id, ..)| !self.is_forfeited(*id)).flat_map(|(id, watched, _)| {
-            let paid = self.dust_addresses.range((id, AddressNumber(0))..=(id, AddressNumber(u32::MAX)));
+            let paid =
+                self.dust_addresses.noted.range((id, AddressNumber(0))..=(id, AddressNumber(u32::MAX)));
             watched
                 .key
                 .at_each(&Vec::from_iter(paid.map(|(_, number)| *number)))
@@ -67,14 +80,17 @@ impl State {
 
     pub(crate) fn count_dust(&mut self, key: KeyId, deposit: &Deposit) {
         self.dust.tallies.entry(key).or_default().add(deposit.amount);
-        self.dust_addresses.insert((key, deposit.number));
+        self.dust_addresses.noted.insert((key, deposit.number));
     }
 
-    /// Rules 4 did not note where counted dust lies, so it may be at any address that was watched.
+    /// If this key had counted dust under rules 4, that may lie at any address up to this one.
+    pub fn last_presumed_dust_address(&self, key: KeyId) -> Option<AddressNumber> {
+        self.dust_addresses.presumed.get(&key).copied()
+    }
+
     pub(crate) fn presume_dust_addresses(&mut self) {
-        let numbers = || (0..=self.settlement.watched_addresses).map(AddressNumber);
-        let all = self.counted_dust().flat_map(|(key, ..)| numbers().map(move |number| (key, number)));
-        self.dust_addresses = all.collect();
+        let last = AddressNumber(self.settlement.watched_addresses);
+        self.dust_addresses.presumed = self.counted_dust().map(|(key, ..)| (key, last)).collect();
     }
 
     /// Whether a deposit of this amount that is held now gets no record.
@@ -96,7 +112,7 @@ impl State {
         for &Dust { outpoint, amount, epoch, number, height, .. } in all {
             let is_other = self.held.get(&outpoint).is_some() || left.released.contains(&outpoint);
             let key = self.epoch(epoch).filter(|_| !is_other && amount < self.params.min_deposit);
-            let key = key.filter(|record| self.dust_addresses.contains(&(record.key_id, number)));
+            let key = key.filter(|record| self.dust_addresses.contains(record.key_id, number));
             key.and_then(|record| left.take(record.key_id, amount)).ok_or(Objection::NotHeld(outpoint))?;
             if !self.is_dust_releasable(&outpoint, epoch, height) {
                 return Err(Objection::NotMoved(outpoint));

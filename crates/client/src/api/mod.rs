@@ -52,10 +52,10 @@ pub struct Descriptors {
     pub position: Position,
     /// Always true.
     pub caught_up: bool,
-    /// Always 0, since the descriptors cover every coin.
+    /// The `uncovered` dust was paid up to this position. 0 if the descriptors cover every coin.
     #[serde(default)]
     pub history_after: Position,
-    /// Always nothing, for the same reason.
+    /// The most that the descriptors miss: dust that rules 4 counted before this gateway's history, if it could lie at over 100,000 addresses.
     #[serde(default)]
     pub uncovered: Tally,
     /// The descriptors.

@@ -387,13 +387,16 @@ impl Client {
         self.get("search", query).await
     }
 
-    /// The vault's output descriptors. They can be many megabytes, so one gateway is asked at a time.
+    /// The vault's output descriptors. They can be many megabytes, so one gateway is asked at a time, until
+    /// one covers every coin. If none does, this gives those that miss least.
     pub async fn descriptors(&self) -> Result<Descriptors, Error> {
+        let missed = |it: &Result<Descriptors, _>| it.as_ref().map_or(u64::MAX, |it| it.uncovered.count);
         let mut answer = Err(Error::Queued);
         for Gateway { location, .. } in &self.shared.gateways {
-            if answer.is_err() {
+            if missed(&answer) > 0 {
                 let call = self.http.get(location.endpoint("descriptors")).timeout(DOWNLOAD_TIMEOUT);
-                answer = async { parse(send(call).await?, MAX_READ_BYTES).await }.await;
+                let next = async { parse(send(call).await?, MAX_READ_BYTES).await }.await;
+                answer = std::cmp::min_by_key(next, answer, missed);
             }
         }
         answer

@@ -278,11 +278,11 @@ fn a_snapshot_that_is_cut_short_or_too_long_is_refused() {
 
 /// Bug 481. Rules 4 did not note its address.
 #[test]
-fn counted_dust_is_covered_and_can_be_released_with_its_number() {
+fn counted_dust_takes_no_room_and_can_be_released_with_its_number() {
     let mut world = take_over("counted-dust");
     let (number, epoch, account) = (AddressNumber(7), Epoch(0), world.account());
     let key = world.state.active().unwrap().group_key.at(number).unwrap();
-    assert!(world.state.counted_dust_keys().any(|it| it == key));
+    assert_eq!(world.state.counted_dust_keys().count(), 0, "the upgrade has noted addresses one by one");
     let paid = world.chain.iter().zip(1..).find_map(|(block, height)| {
         let payment = block.txdata.iter().find(|it| it.output[0].script_pubkey == key.script())?;
         Some((bitcoin::OutPoint::new(payment.compute_txid(), 0), Height(height)))
@@ -291,5 +291,5 @@ fn counted_dust_is_covered_and_can_be_released_with_its_number() {
     world.advance(10);
     let dust = federation::dust::Dust { outpoint, amount, epoch, number, height, account };
     world.vote(Action::ReleaseDust(vec![dust]));
-    assert_eq!(world.state.counted_dust_keys().count(), 0);
+    assert!(!world.state.has_counted_dust());
 }

@@ -104,7 +104,7 @@ fn listed(view: &View, outpoint: OutPoint) -> Deposit {
 }
 
 fn covers(view: &View, key: Key) -> bool {
-    descriptors::all(view).items.iter().any(|it| it.starts_with(&format!("rawtr({key})")))
+    descriptors::all(view, 0).items.iter().any(|it| it.starts_with(&format!("rawtr({key})")))
 }
 
 /// Reads a search to its end, one result at a time. Gives whether each deposit is released, and the cursor.
@@ -140,12 +140,55 @@ fn every_gateway_has_the_descriptor_of_counted_dust() {
     world.step();
     whole.view(&world);
     whole.prune(start);
-    let all = descriptors::all(&restored.view(&world));
+    let all = descriptors::all(&restored.view(&world), 0);
     assert!(covers(&restored.view(&world), numbered), "no descriptor covers it");
     assert_eq!((all.uncovered, all.history_after), (Tally::default(), Position(0)));
-    assert_eq!(descriptors::all(&whole.view(&world)), all);
+    assert_eq!(descriptors::all(&whole.view(&world), 0), all);
     release_dust(&mut world, older);
     assert!(!covers(&restored.view(&world), numbered));
+}
+
+/// The state is one that rules 4 wrote, with dust at address 7 of 256.
+#[test]
+fn older_dust_is_found_in_the_index_or_presumed_within_a_bound_or_else_given_as_a_total() {
+    type Saved = (String, Vec<u8>, Vec<u8>, Vec<Vec<u8>>);
+    let saved = include_bytes!("../../../federation/tests/version-4/counted-dust.bin");
+    let (genesis, balances, snapshot, pages): Saved = postcard::from_bytes(saved).unwrap();
+    let genesis = federation::Genesis::parse(&genesis).unwrap();
+    let accounts =
+        federation::accounts::Accounts::opening(genesis.charter.balances.as_ref().unwrap(), &balances[..]);
+    let pages = pages.iter().map(|it| federation::page::Page::new(&it[..])).collect();
+    let mut gateway =
+        Gateway::after(&State::new(&genesis, accounts.unwrap()).restore_with(&snapshot, pages).unwrap());
+    let key = gateway.state.active().unwrap().group_key.at(AddressNumber(7)).unwrap();
+    let ask = |it: &Gateway, room| {
+        let all = descriptors::all(
+            &View { state: Arc::new(it.state.clone()), index: it.index.snapshot(), started: true },
+            room,
+        );
+        (
+            all.items.len(),
+            all.items.iter().any(|it| it.contains(&key.to_string())),
+            all.uncovered.amount.to_sat(),
+        )
+    };
+    assert_eq!([257, 256].map(|room| ask(&gateway, room)), [(257, true, 0), (1, false, DUST)]);
+
+    // As in an index that has seen the payment.
+    let recorded = gateway.state.held_deposits().next().unwrap().clone();
+    let deposit = federation::deposits::Deposit {
+        outpoint: OutPoint::null(),
+        number: AddressNumber(7),
+        ..recorded.deposit
+    };
+    gateway.state.apply(&[1; 32], gateway.state.now() + 1, 0, &[]);
+    let (state, events) =
+        (Arc::new(gateway.state.clone()), vec![Event::DepositHeld { deposit, reason: recorded.reason }]);
+    gateway
+        .index
+        .take(&Update { state, hash: [1; 32], events, caught_up: true, synced: None, confirmed: true })
+        .unwrap();
+    assert_eq!(ask(&gateway, 257), (2, true, 0));
 }
 
 #[test]
