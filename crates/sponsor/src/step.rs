@@ -89,10 +89,9 @@ enum Guide {
 /// A child that is about to be made.
 struct Job<'a> {
     need: &'a Need<'a>,
-    /// The coins are chosen for this.
     bid: Bid,
-    /// These are tried first.
-    cheaper: Vec<Bid>,
+    /// These are tried in turn if the node refuses that.
+    dearer: Vec<Bid>,
     /// The confirmed coins of our own child that it replaces.
     replaced: Vec<Coin>,
 }
@@ -342,8 +341,8 @@ impl Sponsor {
         let (mut jobs, mut pledged) = (Vec::new(), needs.iter().map(fee_so_far).sum::<Amount>());
         let for_reshapes = self.wallet.balance().checked_sub(market.kept_for_payouts).unwrap_or_default();
         for need in needs.iter().filter(|need| !market.is_met_by(need)) {
-            let mut cheaper = market.bids_for(need, ours(need).map(|(_, entry)| entry));
-            let Some(bid) = cheaper.pop() else { continue };
+            let mut bids = market.bids_for(need, ours(need).map(|(_, entry)| entry)).into_iter();
+            let Some(bid) = bids.next() else { continue };
             let with_this = pledged - fee_so_far(need) + bid.fee(1);
             let refusal = self.refused.get(&need.flight.planned.txid).filter(|(fee, _)| *fee == bid.fee(1));
             if !need.is_pooled && need.flight.signatures().is_none() {
@@ -354,7 +353,7 @@ impl Sponsor {
                 report.give_up(need, Problem::KeptForPayouts);
             } else {
                 let replaced = ours(need).map(|(txid, _)| self.wallet.still_held(&self.children[txid]));
-                jobs.push(Job { need, bid, cheaper, replaced: replaced.unwrap_or_default() });
+                jobs.push(Job { need, bid, dearer: bids.collect(), replaced: replaced.unwrap_or_default() });
                 pledged = with_this;
             }
         }
@@ -373,25 +372,27 @@ impl Sponsor {
         let parent = if need.is_pooled { None } else { need.flight.signed() };
         // A block may have come since the step began. The child of a mined parent would be taken, and be wasted.
         let is_mined = node.outputs(&[planned.inputs[0].outpoint], false)?.iter().all(Option::is_none);
-        let (most, mut refusal) = (job.bid.fee(coins.len()), None);
-        for fee in
-            job.cheaper.iter().map(|bid| bid.fee(coins.len()).min(most)).chain([most]).filter(|_| !is_mined)
-        {
-            let child = self.key.child(need.anchor, &coins, fee);
-            let txid = child.compute_txid();
-            refusal = node.submit(&Vec::from_iter(parent.clone().into_iter().chain([child])))?.err();
-            if refusal.is_none() {
-                purse.free.extend(job.replaced.iter().filter(|coin| !coins.contains(coin)));
-                self.children.insert(txid, coins);
-                report.children.push((planned.txid, txid, fee));
-                return Ok(());
+        let (mut offer, mut dearer, mut refusal) = (Some((job.bid, coins)), job.dearer.iter(), None);
+        while let Some((bid, coins)) = offer {
+            if !is_mined {
+                let fee = bid.fee(coins.len());
+                let child = self.key.child(need.anchor, &coins, fee);
+                let txid = child.compute_txid();
+                refusal = node.submit(&Vec::from_iter(parent.clone().into_iter().chain([child])))?.err();
+                if refusal.is_none() {
+                    purse.free.extend(job.replaced.iter().filter(|coin| !coins.contains(coin)));
+                    self.children.insert(txid, coins);
+                    report.children.push((planned.txid, txid, fee));
+                    return Ok(());
+                }
             }
+            purse.free.extend(coins.iter().filter(|coin| !job.replaced.contains(coin)));
+            offer = dearer.next().and_then(|bid| Some((*bid, purse.take(bid, &job.replaced)?)));
         }
         if let Some(reason) = refusal {
             self.refused.insert(planned.txid, (job.bid.fee(1), reason.clone()));
             report.give_up(need, Problem::Refused(reason));
         }
-        purse.free.extend(coins.iter().filter(|coin| !job.replaced.contains(coin)));
         Ok(())
     }
 

@@ -90,6 +90,37 @@ fn a_split_of_a_payout_is_evicted_with_no_other_coin_and_beside_a_strangers_spen
     assert!(town.blocks_to_mine(&stuck, 3).is_some());
 }
 
+#[test]
+fn a_strangers_spend_that_costs_more_than_the_wallet_holds_does_not_keep_a_split_from_being_evicted() {
+    let mut town = Town::unsponsored(params());
+    let coin = town.strangers_coin();
+    town.sponsors.push(Modelled::keeping("p1", 1, 1));
+    town.overtaken(5, 20);
+    let funding = [town.withdraw_to(town.sponsors[0].script().clone(), 250_000).unwrap()];
+    town.relay();
+    town.mine();
+    assert!(town.step(0).upkeep.is_some());
+    town.send(&town.hook_spend(&funding[0], coin, &[town.stranger.script(); 200], 300_000));
+    town.replace_the_tip(40);
+    assert_eq!(town.blocks_to_mine(&funding, 12), Some(1));
+}
+
+/// The cheapest spend is the stranger's, so the first offer is refused.
+#[test]
+fn a_split_is_evicted_at_its_own_price_beside_a_cheaper_spend() {
+    let mut town = Town::unsponsored(params());
+    let coin = town.strangers_coin();
+    town.sponsors.push(Modelled::keeping("p1", 1, 1));
+    town.overtaken(20, 20);
+    let funding = [town.withdraw_to(town.sponsors[0].script().clone(), BTC / 2).unwrap()];
+    town.relay();
+    town.mine();
+    let (_, split_fee) = town.step(0).upkeep.unwrap();
+    town.send(&town.hook_spend(&funding[0], coin, &[town.stranger.script()], 500));
+    town.replace_the_tip(40);
+    assert_eq!(town.step(0).children[0].2.to_sat(), split_fee.to_sat() + 111);
+}
+
 /// A split for them all would be larger than the sweep's child, and could not match its rate.
 #[test]
 fn coins_are_taken_back_from_a_sweeps_child_for_several_payouts() {
