@@ -19,7 +19,7 @@ To evict a transaction, Bitcoin Core 28 to 30 ask for more than its fees with al
 - Pin a payout for `fee_patience_blocks` − 2 blocks, with a child just under the market. It pays that child's fee if fees dip meanwhile, and otherwise nothing. The sponsor and the payout then pay up to the bid for v + 1,153 vB, as before. For a payout of over 739 vB a child of 65 vB does better: up to 153/65 = 2.4 times the bid for v + 65 vB. At 500 sat/vB and 10,000 vB that is 11.8 million sat, where the cap was 5.6 million and the payout stayed unmined. Miners get it, and the stranger does not.
 - Keep a child out with two spends that a reorganisation returns ([bug 94](bugs/94-spends-that-a-reorganisation-returns.md)), or pay enough with a child that miners then lose ([bug 490](bugs/490-a-lost-child-was-never-sent-again.md)).
 
-**The promise about the cap is looser for it.** The promises to mine within the patience and to stay within v + 1,153 vB cannot both hold against those versions of Core. Fees only rise along a chain of replacements, so no two steps are cheaper than one. We keep the first promise. The checkers of chaos, the simulator and the storms still hold the old cap, since their pins are large.
+**The promise about the cap is looser for it.** The promises to mine within the patience and to stay within v + 1,153 vB cannot both hold against those versions of Core. Fees only rise along a chain of replacements, so no two steps are cheaper than one. We keep the first promise. The checkers of chaos, the simulator and the storms allow more than the old cap only to a child with one coin, and only the price of an earlier spend of its parent.
 
 **Not chosen,** all by argument.
 
@@ -42,6 +42,6 @@ All 11 have the wallet that a payout funds, so the histories find bug 588 and no
 
 `bench vault` gives the same figures to the byte before and after, with two seeds each, in the nine `fee-market` scenarios, `outbid`, `hostile-clients`, `quarter` and `full-blocks`. They have no such pins. `year` was not played.
 
-**Wrong guesses.** Our first histories were one long run of rising fees. A rising bid raises the cap too, and so lifts earlier pins, and nearly every run ended in one block. Each spike now ends on its last fault. The size of a child on our own output was at first an upper bound, and the model's check of the price caught the 4 sat.
+**Wrong guesses.** Our first histories were one long run of rising fees. A rising bid raises the cap too, and so lifts earlier pins, and nearly every run ended in one block. Each spike now ends on its last fault. The size of a child on our own output was at first an upper bound, and the model's check of the price caught the 4 sat. We chose that child's coins for the dearest of the prices, and a second reader saw that a stranger's spend could then starve it. They are now chosen for each offer.
 
 **Left,** by reading. A wiped sponsor does not know its child while that child's own coin is undone too, and treats it as a stranger's. A wallet must hold the new fee beside what its old child has tied up. Taking coins back for several payouts now takes a block for the split. Nothing here has run against Bitcoin Core itself.

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from math import ceil
 
+import evictions
 from facts import Facts, is_sponsor
 from record import HOOK
 
@@ -10,7 +11,8 @@ from .prices import clamp, fee_at, rates
 
 CLAUSES = {
     "wallet": "a sponsor's own transaction spends no coin of the vault, and a child has one output, to its wallet",
-    "cap": "a child pays at most the highest bid so far, for its parent, the largest pin and itself. "
+    "cap": "a child pays at most the highest bid so far, for its parent, the largest pin and itself, "
+    "or the price of an eviction. "
     "The ledger's own market counts only while the log lags",
 }
 
@@ -52,5 +54,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
             fee, cap = facts.fee(transaction), fee_at(highest, parent.vbytes + EXTRA_VBYTES)
             sent = first_sent.setdefault(transaction.txid, row["unix_us"] / 1000)
             if fee > cap:
-                cap = max(cap, fee_at(bid_in_a_lag(facts, sent), parent.vbytes + EXTRA_VBYTES))
-            yield "cap", fee <= cap, (transaction.txid, fee, cap)
+                highest = max(highest, bid_in_a_lag(facts, sent))
+                cap = fee_at(highest, parent.vbytes + EXTRA_VBYTES)
+            holds = fee <= cap or evictions.is_the_price_of_one(facts, row, transaction, parent, highest / 1000)
+            yield "cap", holds, (transaction.txid, fee, cap)

@@ -7,7 +7,7 @@ use federation::{Event, FeeRate, PlanNumber, Planned};
 
 use crate::{
     History,
-    history::ledger::{Ledger, is_hook},
+    history::ledger::{Ledger, Seen, is_hook},
 };
 
 /// What a sponsor may pay for beside the parent: the largest pin, and a child of its own.
@@ -37,17 +37,52 @@ fn children(history: &History, ledger: &Ledger) -> Vec<String> {
         if !matches!(&outputs[..], [only] if is_own(&only.script_pubkey) && !ledger.is_ours(only)) {
             found.push(format!("the child {txid} does not stay within its sponsor's wallet"));
         }
-        let kept: Amount = outputs.iter().map(|output| output.value).sum();
-        let fee = spent.iter().map(|coin| coin.value).sum::<Amount>().checked_sub(kept).unwrap_or_default();
-        let vbytes = parent.transaction().vsize() as u64 + EXTRA_VBYTES;
+        let (fee, vbytes) = (fee_of(ledger, seen), parent.transaction().vsize() as u64 + EXTRA_VBYTES);
         let cap = highest.of(vbytes);
-        if fee > cap
-            && crate::check::bid_in_a_lag(history, sent[&txid]).is_none_or(|bid| fee > bid.of(vbytes))
-        {
+        let allows = |bid: FeeRate| fee <= bid.of(vbytes) || pays_for_an_eviction(ledger, seen, parent, bid);
+        if !allows(highest) && !crate::check::bid_in_a_lag(history, sent[&txid]).is_some_and(allows) {
             found.push(format!("the child {txid} pays {fee}, where a sponsor may pay {cap}"));
         }
     }
     found
+}
+
+fn fee_of(ledger: &Ledger, seen: &Seen) -> Amount {
+    let spent: Amount = seen.inputs().filter_map(|coin| ledger.output(&coin)).map(|coin| coin.value).sum();
+    spent.checked_sub(seen.transaction().output.iter().map(|output| output.value).sum()).unwrap_or_default()
+}
+
+/// Whether a child has one coin, and pays no more than it takes to evict an earlier spend of its parent. What it has evicted
+/// is not mined. If that spend is a stranger's, the pair must also keep to the ceiling.
+fn pays_for_an_eviction(ledger: &Ledger, child: &Seen, parent: &Seen, bid: FeeRate) -> bool {
+    let (before, from_it) = ledger
+        .transactions
+        .split_at(ledger.transactions.iter().take_while(|it| it.txid != child.txid).count());
+    let earlier = || {
+        before
+            .iter()
+            .filter(|it| it.is_valid())
+            .chain(from_it[1..].iter().filter(|it| it.taken.is_none() && it.mined.is_some()))
+    };
+    let (fee, size) = (fee_of(ledger, child), |it: &Seen| it.transaction().vsize() as u64);
+    let is_evicted = |rival: &Seen| {
+        let (mut family, mut fees) = (vec![rival.txid], fee_of(ledger, rival));
+        for later in earlier() {
+            if later.inputs().any(|coin| family.contains(&coin.txid)) {
+                family.push(later.txid);
+                fees += fee_of(ledger, later);
+            }
+        }
+        let by_rate = fee_of(ledger, rival).to_sat() * size(child) / size(rival) + 2;
+        let wallet = &child.transaction().output[0].script_pubkey;
+        let is_own =
+            rival.inputs().filter_map(|coin| ledger.output(&coin)).any(|it| it.script_pubkey == *wallet);
+        !(child.taken.is_some() && rival.mined.is_some())
+            && fee.to_sat() <= by_rate.max(fees.to_sat() + size(child))
+            && (is_own || fee + fee_of(ledger, parent) <= bid.of(size(parent) + 65) * 153 / 65)
+    };
+    child.inputs().count() == 2
+        && earlier().filter(|it| it.inputs().any(|coin| coin.txid == parent.txid)).any(is_evicted)
 }
 
 fn publication(history: &History, ledger: &Ledger) -> Vec<String> {
