@@ -27,14 +27,19 @@ fn note(value: &str) -> bool {
     Login::within(value).map(Login::hide).is_some()
 }
 
-/// The same for each string in a configuration.
+/// The same for each string and key in a configuration.
 pub fn note_toml(text: &str) {
     let mut open = Vec::from_iter(text.parse().map(Value::Table));
+    if open.is_empty() {
+        text.split(['\n', '"', '\'']).for_each(|piece| _ = note(piece));
+    }
     while let Some(value) = open.pop() {
         match value {
             Value::String(text) => _ = note(&text),
             Value::Array(items) => open.extend(items),
-            Value::Table(fields) => open.extend(fields.into_iter().map(|(_, value)| value)),
+            Value::Table(fields) => {
+                open.extend(fields.into_iter().flat_map(|(key, value)| [key.into(), value]))
+            }
             _ => {}
         }
     }
@@ -58,7 +63,10 @@ pub fn note_the_command_line() -> bool {
 impl Login {
     /// A password begins at the first colon that has no other meaning, and ends at the last `@`, or with the value.
     fn within(value: &str) -> Option<Self> {
-        value.match_indices(':').find_map(|(at, _)| {
+        let is_time =
+            value.rsplit('=').next()?.chars().all(|it| it.is_ascii_digit() || "-:.TZ+".contains(it));
+        let is_time = is_time && value.split(':').next()?.ends_with(|it: char| it.is_ascii_digit());
+        value.match_indices(':').filter(|_| !is_time).find_map(|(at, _)| {
             let (before, after) = (&value[..at], &value[at + 1..]);
             let user = before.rsplit(|it: char| !it.is_alphanumeric()).next()?;
             let password = after.rsplit_once('@').map_or(after, |(password, _)| password);
@@ -68,8 +76,7 @@ impl Login {
                 before.rsplit_once('[').is_some_and(|(_, it)| !it.contains(']')) && after.contains(']');
             let is_hex = |text: &str| text.len() == 64 && text.bytes().all(|it| it.is_ascii_hexdigit());
             let is_ours = is_hex(user) || user == "hex" && after.bytes().all(|it| it.is_ascii_hexdigit());
-            let port = after.split(['/', '?', ',', ':', '"', '\'', 'Z', '+']).next()?;
-            let is_port = port.parse::<u16>().is_ok() && !(after.contains('@') && password.contains(' '));
+            let is_port = is_port(before, after) && !(after.contains('@') && password.contains(' '));
             (!(is_scheme || is_ipv6 || is_ours || is_port))
                 .then(|| Self { user: format!("{user}:"), password: password.into() })
         })
@@ -96,6 +103,19 @@ impl Login {
         });
         shown.filter(|it| !it.is_empty() && (!self.user.is_empty() || it.len() == self.password.len()))
     }
+}
+
+/// Whether a colon between these has a port after it, in an address that goes on as one can.
+fn is_port(before: &str, after: &str) -> bool {
+    let rest = after.trim_start_matches(|it: char| it.is_ascii_digit());
+    let host = before.rsplit(['/', ',', '=', '@']).next().unwrap_or_default();
+    let may_have_a_path = host.contains(['.', ']']) || host == "localhost";
+    let next = rest.trim_start_matches(['/', '"', '\'', ']', ' ']);
+    after[..after.len() - rest.len()].parse::<u16>().is_ok()
+        && (next.is_empty()
+            || next.starts_with("?cookie=")
+            || next.starts_with(',') && next.contains(':')
+            || rest.starts_with('/') && may_have_a_path)
 }
 
 /// Whether [`without_logins`] could change this text, or any string that it holds as JSON.
@@ -172,11 +192,29 @@ mod tests {
         }
     }
 
+    /// Bug 814.
+    #[test]
+    fn a_password_that_starts_like_a_port_or_a_time_or_is_in_a_key_is_hidden() {
+        let mut leaks = Vec::new();
+        for (user, start) in ["12Z", "12+", "12/", "12?", "12:", "12,", "12'", "12\""].iter().enumerate() {
+            let value = format!("http://v{user}:{start}word");
+            note(&value);
+            leaks.push(without_logins(value));
+        }
+        for (text, key) in [("'w1:word' = 1", "w1:word"), ("'w2:word' = 1\n'w2:word' = 2", "w2:word")] {
+            note_toml(text);
+            leaks.push(without_logins(key));
+        }
+        leaks.retain(|it| it.contains("word"));
+        assert_eq!(leaks, [""; 0]);
+    }
+
     #[test]
     fn addresses_outpoints_accounts_and_times_hold_no_password() {
         let (outpoint, account) = (format!("{}:70000=x", "a".repeat(64)), format!("hex:{}", "a".repeat(64)));
         for value in [
-            "http://one:80/path,https://two:443",
+            "http://one.example:80/path,https://two:443/",
+            "one:80,two:80",
             "http://node:8332?cookie=/core@main",
             "sources=[\"http://[fe80::a]:80\"]",
             "b1@host:7201",
