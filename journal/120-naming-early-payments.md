@@ -30,6 +30,23 @@ That was wrong twice, as a reader and a tester found within half an hour. Votes 
 After an outage the opening could come before any report. It is now deferred until t members have reported since.
 A leader that holds reports back for less than `presence_ms` widens the window by that much.
 
+## Fresh reports
+
+That deferral first asked whether t members were present. All tests had fast ledger blocks, and at Bitcoin's pace an idle federation reports seldom. So dead members were present for five minutes (bug 811), and live ones saw no reason to report after an outage of the log (bug 812). Reports also counted before their tips and names did ([731](bugs/731-an-opening-beside-the-first-reports.md)).
+
+| Option | Verdict |
+|---|---|
+| Members never report seldom | Not built. Every idle log would pay for openings that may never come. |
+| Accept the opening, and fix its tip with the next reports | Not built. It spares the 503, but an owner who pays at once could have the payment held. |
+| t counted reports of the last `presence_ms`, with no excuse for idleness. The deferral wakes the members | Chosen. A deferral on the log already ended idleness. Gateways kept it off the log, and now let it through while members report seldom. |
+
+**Cost.** An idle federation's first opening usually gets a 503. A client must send it again within about twice `presence_ms`, or it meets the same. A quote does not foretell this, since a client that waited for a better quote would wake nobody.
+Whoever has a funded account can keep the log at its waking pace for free, with an entry in each such period. A refused request already did that.
+
+Age is measured in uptime, since a report's time of day is not in the state. So gaps in the log that are each shorter than `presence_ms` count for less than they lasted.
+
+**Not fixed.** A sound payment is held if it replaces a block that was unread at the opening ([813](bugs/813-a-sound-payment-in-a-rival-block.md)). Judging by stamps again would bring back 620. Deferring openings while a block is unread would close it, but would stop them for as long as members lag, and was too large a change to test that day.
+
 ## The checkers
 
 The outside checker believed `opening_tip` without a bound. It and the lab's now believe a tip only up to the highest that a report had named, and a `paid_early` only if a report had that name. Both give the reserve back what an abandoned move was planned to cost.

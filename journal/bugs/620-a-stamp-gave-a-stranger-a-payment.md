@@ -12,4 +12,4 @@
 
 **Tests.** `a_stamp_gives_a_stranger_no_payment`, and `a_payment_that_follows_its_opening_is_credited_however_many_blocks_are_replaced`.
 
-**Cost.** An opening that comes while members have seen a block and not yet read it claims nothing up to that height. If that very block is then replaced by one with the owner's payment, that is held until custodians release it.
+**Cost.** An opening that comes while members have seen a block and not yet read it claims nothing up to that height. If that very block is then replaced by one with the owner's payment, that is held until custodians release it ([813](813-a-sound-payment-in-a-rival-block.md)).

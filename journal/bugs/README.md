@@ -376,5 +376,6 @@ This benchmark has no seasoning. With it, [bug 12](12-retirement-before-seasonin
 
 The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark shows. In turn, the waits at p99 in the worst 5 s were 327, 275 and 306 ms before, and 236, 249 and 261 ms after. The sweeps took 7.5, 7.0 and 8.1 s before, and 7.3, 7.3 and 8.1 s after.
 | 730 | [A key with no margin waited for cheap fees](730-a-key-with-no-margin-waited.md) | fixed, if the reserve can pay today's rate | n − t silent members can have a handover pay a spike's rate. |
+| 731 | [An opening beside the first reports after an outage took a payment](731-an-opening-beside-the-first-reports.md) | fixed before any release | After an outage, openings wait for one more block of the log. |
 | 810 | [An opening at the upgrade took an earlier payment](810-an-opening-at-the-upgrade-took-a-payment.md) | fixed before any release | A reorganisation just then can have a sound payment held. |
 | 814 | [A password passed for a port, or was in a key](814-a-password-passed-for-a-port.md) | fixed | Some URLs with a path are shown without it. |

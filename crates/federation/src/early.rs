@@ -14,8 +14,9 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AddressNumber, Committee, Epoch, Event, Height, Key, Position, State, Timestamp,
+    AddressNumber, Committee, Epoch, Event, Height, Key, Position, State, Timestamp, Uptime,
     settlement::{Memo, Output, Report, Summary},
+    withdrawals::Deferral,
 };
 
 /// The most names in one report. The rest follow once the log has recorded these.
@@ -67,6 +68,8 @@ pub(crate) struct Named {
     is_behind: bool,
     /// Members have not looked for payments to higher numbers than this, in the blocks up to this height.
     unread: (AddressNumber, Height),
+    /// A threshold of the reports that were last counted had come at this time or later, and since the last outage.
+    told_at: Option<Uptime>,
 }
 
 impl EarlyPayments {
@@ -95,6 +98,7 @@ impl State {
 
     /// Records what more than n − t members name. One's word is proof enough, but liars must not grow the state.
     pub(crate) fn record_names(&mut self, committee: &Committee) {
+        self.named.told_at = self.told_at(committee);
         let naming = Vec::from_iter(self.reports_of(committee).filter(|it| it.names().next().is_some()));
         let (mut votes, mut full) = (BTreeMap::<u64, usize>::new(), 0);
         for report in naming.iter().filter(|_| naming.len() > committee.max_faulty()) {
@@ -116,18 +120,28 @@ impl State {
     pub(crate) fn note_outage(&mut self, time: Timestamp) {
         if time.since(self.now) > self.params.presence_ms {
             self.early.resumed_at = self.position;
+            self.named.told_at = None;
         }
     }
 
-    /// Whether a threshold of members has lately told what is mined. Until then, nothing is opened.
+    fn told_at(&self, committee: &Committee) -> Option<Uptime> {
+        let agreeing = committee.members.iter().filter(|card| !self.differs(&card.identity));
+        let heard = agreeing.filter_map(|card| self.heard(&card.identity));
+        let mut times =
+            Vec::from_iter(heard.filter(|it| it.report.position >= self.early.resumed_at).map(|it| it.at));
+        times.sort_unstable();
+        times.into_iter().nth_back(committee.threshold() - 1)
+    }
+
+    /// Whether a threshold of members has lately told what is mined. Until then, nothing is opened. Idleness excuses no
+    /// silence here, since the dead are silent too.
     pub(crate) fn knows_what_is_mined(&self) -> bool {
-        let Some(active) = self.active() else { return false };
-        let is_fresh = |member: &Key| {
-            self.is_present(member)
-                && self.heard(member).is_some_and(|heard| heard.report.position >= self.early.resumed_at)
-        };
-        let mut fresh = active.committee.members.iter().filter(|card| is_fresh(&card.identity));
-        fresh.nth(active.committee.threshold() - 1).is_some()
+        self.named.told_at.is_some_and(|at| self.uptime.since(at) <= self.params.presence_ms)
+    }
+
+    /// Whether an opening was deferred for reports that only its event calls for, by ending [idleness](crate::idle).
+    pub(crate) fn calls_for_reports(&self, reason: Deferral) -> bool {
+        reason == Deferral::AwaitingBlock && self.reports_seldom() && !self.knows_what_is_mined()
     }
 
     /// Members look for payments to the numbers above `last` only from now on. They may vote for a deep block before they

@@ -281,6 +281,82 @@ fn after_an_outage_of_the_log_or_the_members_nothing_is_opened_until_they_report
     }
 }
 
+/// At Bitcoin's pace, and so idle that members report seldom.
+fn idle_world() -> World {
+    let params = Params { address_step: 4, block_interval_ms: 600_000, ..Params::default() };
+    let mut world = World::funded(params, &[150_000; 40]);
+    while !world.state.reports_seldom() {
+        world.post_reports();
+        world.wait(1_000);
+    }
+    world
+}
+
+fn awaits_reports(answer: Option<Event>) -> bool {
+    matches!(answer, Some(Event::Deferred { reason: Deferral::AwaitingBlock, .. }))
+}
+
+#[test]
+fn idleness_excuses_no_silence_before_an_opening() {
+    let mut world = idle_world();
+    world.pay(&script(&world, 0, 1), &[50_000], None);
+    (0..3).for_each(|_| world.mine());
+    world.wait(16_000);
+    let (_, thief) = world.stranger();
+    let request = opening(&mut world, &thief);
+    assert!(awaits_reports(world.ask(&request)));
+    world.report();
+    assert!(matches!(world.ask(&request), Some(Event::AddressOpened { .. })));
+    world.settle();
+    assert_eq!((world.balance(thief), held(&world)), (0, vec![(50_000, HoldReason::NoMemo)]));
+}
+
+#[test]
+fn an_opening_that_awaits_reports_reaches_the_log_once_and_wakes_the_members() {
+    let silences: [fn(&mut World); 2] = [|it| drop(it.step_by(18_000)), |it| it.wait(16_000)];
+    for silence in silences {
+        let mut world = idle_world();
+        silence(&mut world);
+        let owner = world.account();
+        let request = opening(&mut world, &owner);
+        assert_eq!(world.state.would_only_defer(&request, world.now), None);
+        assert_eq!(world.state.foresee(request.amount, &request.script), Ok(None));
+        assert!(awaits_reports(world.ask(&request)) && !world.state.reports_seldom());
+        assert_eq!(world.state.would_only_defer(&request, world.now), Some(Deferral::AwaitingBlock));
+        world.report();
+        assert!(matches!(world.ask(&request), Some(Event::AddressOpened { .. })));
+    }
+}
+
+/// Reports are counted at the end of their block.
+#[test]
+fn an_opening_cannot_slip_in_with_the_first_reports_after_an_outage() {
+    let mut world = world();
+    world.pay(&script(&world, 0, 1), &[50_000], None);
+    (0..3).for_each(|_| world.mine());
+    world.wait(16_000);
+    let (_, thief) = world.stranger();
+    let request = opening(&mut world, &thief);
+    world.post_reports();
+    world.ask(&request);
+    world.ask(&request);
+    world.settle();
+    assert_eq!((world.state.opened_addresses(), world.balance(thief)), (1, 0));
+}
+
+#[test]
+#[should_panic(expected = "a sound payment is held")]
+fn known_bug_813_a_sound_payment_is_credited_if_it_replaces_an_unread_block() {
+    let mut world = world();
+    world.mine();
+    world.report_only_the_tip();
+    let owner = open(&mut world);
+    world.pay(&script(&world, 0, 1), &[50_000], None);
+    world.reorganise(1);
+    world.advance(12);
+    assert_eq!(world.balance(owner), 50_000, "a sound payment is held");
+}
+
 #[test]
 fn a_payment_that_members_have_yet_to_name_is_held_by_its_height() {
     for is_flood in [false, true] {
