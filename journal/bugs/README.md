@@ -378,4 +378,7 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 730 | [A key with no margin waited for cheap fees](730-a-key-with-no-margin-waited.md) | fixed, if the reserve can pay today's rate | n − t silent members can have a handover pay a spike's rate. |
 | 731 | [An opening beside the first reports after an outage took a payment](731-an-opening-beside-the-first-reports.md) | fixed before any release | After an outage, openings wait for one more block of the log. |
 | 810 | [An opening at the upgrade took an earlier payment](810-an-opening-at-the-upgrade-took-a-payment.md) | fixed before any release | A reorganisation just then can have a sound payment held. |
+| 811 | [An opening took a payment while an idle federation's members were dead](811-dead-members-of-an-idle-federation.md) | fixed | An idle federation's first opening usually gets one 503. |
+| 812 | [After a short outage, an idle federation deferred openings for a minute](812-openings-waited-for-a-heartbeat.md) | fixed before any release | A funded account can keep an idle log awake for free, as before. |
+| 813 | [A sound payment is held if it replaces a block that was unread at its opening](813-a-sound-payment-in-a-rival-block.md) | open | |
 | 814 | [A password passed for a port, or was in a key](814-a-password-passed-for-a-port.md) | fixed | Some URLs with a path are shown without it. |
