@@ -86,7 +86,7 @@ impl Sweeps {
     }
 
     /// Our place in line for this flight, if our wave has come: 0 for its owner, 1 for the first stand-by, and so on.
-    /// Nobody waits for a stand-by that is late with its own work.
+    /// If the owner is gone, that stand-by takes its place, and the flight its turn by age. Nobody waits for a stand-by that is late with its own work.
     fn rank_if_due(
         &self,
         backlog: &Backlog,
@@ -112,7 +112,7 @@ impl Sweeps {
             .filter(is_before_us)
             .filter(|member| backlog.is_there(*member))
             .count();
-        self.waves.has_come(&number, before_us).then_some(before_us + 1)
+        self.waves.has_come(&number, before_us).then_some(before_us)
     }
 }
 
