@@ -57,3 +57,18 @@ What each part gains by itself:
 | | 15 members: coins that go before the oldest sweeps | 6,995 | 3,960 |
 
 **The earlier takeover does not shorten these sweeps.** We keep it since a long one has a bounded window, which old transactions would fill. Ordering ahead matters only from 64 members on, and no test is that large.
+
+## What it costs
+
+On a crowded host lateness is noise, and teams change for nothing. Here each of 25 members draws a new speed every second, from one to an eighth ([the patch](150-noise.patch)). Work is given as a multiple of what the sweep needs, before and after.
+
+| Liars | Until retirement, s | Partial signatures | Nonces |
+|---|---|---|---|
+| none | 15; 16 | 1.02; 1.03 | 1.04; **1.16** |
+| 4 | 20; 23 | 1.02; **1.19** | 1.06; 1.26 |
+| 4, who pass the trial | 23; 23 | 1.33; **1.50** | 1.40; 1.61 |
+| 8, on two seeds | 25, 24; 24, 23 | 1.14, 1.13; 1.10, 1.09 | 1.25, 1.22; 1.19, 1.19 |
+| 8, who pass the trial | 28; 26 | 1.50; 1.52 | 1.58; 1.59 |
+
+A late member's nonces stay in stock, so those are wasted once in a whole sweep. A newcomer to a team has had no trial, so each liar can cost each coordinator one whole session.
+[Entry 149](149-one-rule-for-the-sweep.md#on-real-machines) has the runs on real processes, which had both changes.

@@ -1,19 +1,25 @@
-//! Holds the sweep's thread back while a payout is being signed.
+//! Stops the sweep's threads while a payout is unsigned, as far as processors are scarce.
 //!
-//! A payout needs a processor in every member of a quorum, several times over. Members learn of it together, so their sweeps
-//! all stop together, which rests that each takes by itself cannot do (journal/72-a-hundred-on-one-host.md).
+//! Low priority alone lets those threads fill every run queue, and a payout needs a processor in every member of a quorum,
+//! several times over. Members learn of it together, so their sweeps all stop together. A thread earns its stops by waiting
+//! in the kernel's run queue. So it never stops on a machine that has room, even if a hypervisor takes time away, which
+//! stopping would not give back (journal/149-one-rule-for-the-sweep.md).
 
 use std::{
+    fs::File,
+    os::unix::fs::FileExt,
     sync::{Condvar, Mutex},
     time::{Duration, Instant},
 };
 
-/// The thread may wait here for this many times as long as it has worked and rested, so no stream of payouts can starve it.
-/// Rests alone would earn too little: a short job waits for its processor before it begins, and then takes no rest
-/// (journal/97-the-last-series.md).
-const WAITS_PER_WORK: u32 = 3;
+/// A thread waits for up to one part in this many of its work even beside a node's own threads. That earns nothing.
+const USUAL_PARTS: u32 = 4;
+/// It may stop for this many times as long as it has waited beyond that.
+const STOPS_PER_WAIT: u32 = 4;
+/// But for no more than this many times as long as it has worked, so no stream of payouts can starve it.
+const STOPS_PER_WORK: u32 = 7;
 /// It can save up this much, which is enough for a payout that needs a second session.
-pub(super) const MAX_SAVED: Duration = Duration::from_millis(300);
+const MAX_SAVED: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct Gate {
@@ -26,20 +32,50 @@ impl Gate {
         if std::mem::replace(&mut *self.is_shut.lock().expect("a panic ends the process"), is_shut)
             && !is_shut
         {
-            self.opened.notify_one();
+            self.opened.notify_all();
         }
     }
 
-    /// Adds what the time `spent` on the last job earns to what is `saved`, and spends that for as long as the gate is shut.
-    pub fn pass(&self, saved: &mut Duration, spent: Duration) {
-        *saved = self.wait(MAX_SAVED.min(*saved + WAITS_PER_WORK * spent));
+    /// Spends what the thread has saved, for as long as the gate is shut.
+    pub fn pass(&self, account: &mut Account) {
+        let (began, is_shut) = (Instant::now(), self.is_shut.lock().expect("a panic ends the process"));
+        drop(self.opened.wait_timeout_while(is_shut, account.saved, |is_shut| *is_shut));
+        account.saved = account.saved.saturating_sub(began.elapsed());
+    }
+}
+
+/// For how long one thread may stop.
+#[derive(Default)]
+pub(super) struct Account {
+    /// None where the system keeps no such figures. Only the thread's priority then makes it give way.
+    figures: Option<File>,
+    /// For how long it had run, and had waited for a processor, when we last looked.
+    last: [Duration; 2],
+    saved: Duration,
+}
+
+impl Account {
+    pub fn of_this_thread() -> Self {
+        let mut account = Self { figures: File::open("/proc/thread-self/schedstat").ok(), ..Self::default() };
+        account.last = account.read().unwrap_or_default();
+        account
     }
 
-    /// Returns what is left of the `limit`.
-    fn wait(&self, limit: Duration) -> Duration {
-        let (began, is_shut) = (Instant::now(), self.is_shut.lock().expect("a panic ends the process"));
-        drop(self.opened.wait_timeout_while(is_shut, limit, |is_shut| *is_shut));
-        limit.saturating_sub(began.elapsed())
+    /// Whether processors have been scarce since the last call. If so, the thread has earned more.
+    pub fn was_kept_waiting(&mut self) -> bool {
+        let Some(now) = self.read() else { return false };
+        let [ran, waited] = [0, 1].map(|it| now[it].saturating_sub(self.last[it]));
+        let earned = (STOPS_PER_WAIT * waited.saturating_sub(ran / USUAL_PARTS)).min(STOPS_PER_WORK * ran);
+        (self.last, self.saved) = (now, MAX_SAVED.min(self.saved + earned));
+        !earned.is_zero()
+    }
+
+    fn read(&self) -> Option<[Duration; 2]> {
+        let mut text = [0; 64];
+        let length = self.figures.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ');
+        let mut next = || fields.next()?.parse().ok().map(Duration::from_nanos);
+        Some([next()?, next()?])
     }
 }
 
@@ -49,33 +85,53 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3_600);
 
+    fn earned_ms(ran_ms: u64, waited_ms: u64) -> u128 {
+        let file = tempfile::tempfile().unwrap();
+        file.write_all_at(format!("{ran_ms}000000 {waited_ms}000000 1\n").as_bytes(), 0).unwrap();
+        let mut account = Account { figures: Some(file), ..Account::default() };
+        assert_eq!(account.was_kept_waiting(), !account.saved.is_zero());
+        assert!(!account.was_kept_waiting(), "the same wait counted twice");
+        account.saved.as_millis()
+    }
+
+    #[test]
+    fn only_a_thread_that_has_waited_stops_and_no_wait_starves_it() {
+        assert_eq!([0, 2, 5, 60_000].map(|waited_ms| earned_ms(8, waited_ms)), [0, 0, 12, 56]);
+        assert_eq!(earned_ms(60_000, 60_000), MAX_SAVED.as_millis());
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn linux_shows_that_a_thread_has_run() {
+        let account = Account::of_this_thread();
+        std::thread::sleep(Duration::from_millis(1));
+        assert!(account.read().unwrap()[0] > account.last[0]);
+    }
+
     #[test]
     fn a_payout_that_is_never_signed_holds_the_sweep_for_what_it_has_saved_and_no_longer() {
-        let (gate, began, mut saved) = (Gate::default(), Instant::now(), Duration::ZERO);
+        let (gate, began) = (Gate::default(), Instant::now());
+        let mut account = Account { saved: MAX_SAVED, ..Account::default() };
         gate.set(true);
-        gate.pass(&mut saved, HOUR);
+        gate.pass(&mut account);
         assert!(began.elapsed() >= MAX_SAVED);
-        assert_eq!(saved, Duration::ZERO);
+        assert_eq!(account.saved, Duration::ZERO);
     }
 
     #[test]
-    fn a_thread_saves_only_in_proportion_to_its_work() {
-        let mut saved = Duration::ZERO;
-        Gate::default().pass(&mut saved, Duration::ZERO);
-        assert_eq!(saved, Duration::ZERO);
-        let (began, earned) = (Instant::now(), Duration::from_millis(6));
-        Gate::default().pass(&mut saved, Duration::from_millis(2));
-        assert!((earned.saturating_sub(began.elapsed())..=earned).contains(&saved));
-    }
-
-    #[test]
-    fn the_sweep_goes_on_when_the_payout_is_signed() {
+    fn every_thread_goes_on_when_the_payout_is_signed() {
         let gate = Gate::default();
         for _ in 0..100 {
             gate.set(true);
             std::thread::scope(|scope| {
+                for _ in 0..2 {
+                    scope.spawn(|| {
+                        let mut account = Account { saved: HOUR / 20, ..Account::default() };
+                        gate.pass(&mut account);
+                        assert!(account.saved > Duration::ZERO);
+                    });
+                }
                 scope.spawn(|| gate.set(false));
-                assert!(gate.wait(HOUR / 20) > Duration::ZERO);
             });
         }
     }

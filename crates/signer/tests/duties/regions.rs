@@ -113,11 +113,11 @@ fn members_that_are_all_far_apart_do_not_all_lead() {
 }
 
 #[test]
-fn sweeps_give_way_while_a_payout_is_unsigned_unless_its_quorum_is_far() {
+fn sweeps_give_way_while_a_payout_is_unsigned_wherever_its_quorum_is() {
     let giving_way = |world: &World| {
         world.net.nodes.iter().filter(|node| node.signer.as_ref().is_some_and(|it| it.is_paying())).count()
     };
-    for (mut world, is_near) in [(World::funded(7, 7, 400), true), (in_regions(), false)] {
+    for mut world in [World::funded(7, 7, 400), in_regions()] {
         (world.loaded, world.net.urgent_cost) = (true, ms(1));
         let mut most = 0;
         for _ in 0..500 {
@@ -126,6 +126,6 @@ fn sweeps_give_way_while_a_payout_is_unsigned_unless_its_quorum_is_far() {
         }
         world.loaded = false;
         world.run_for(ms(2_000));
-        assert_eq!((most, giving_way(&world)), (if is_near { 7 } else { 0 }, 0));
+        assert_eq!((most, giving_way(&world)), (world.net.nodes.len(), 0));
     }
 }
