@@ -117,8 +117,9 @@ fn sweeps_give_way_while_a_payout_is_unsigned_wherever_its_quorum_is() {
     let giving_way = |world: &World| {
         world.net.nodes.iter().filter(|node| node.signer.as_ref().is_some_and(|it| it.is_paying())).count()
     };
-    for mut world in [World::funded(7, 7, 400), in_regions()] {
-        (world.loaded, world.net.urgent_cost) = (true, ms(1));
+    // At one site it is the work that takes time, and across regions the distance.
+    for (mut world, cost) in [(World::funded(7, 7, 400), ms(1)), (in_regions(), ms(0))] {
+        (world.loaded, world.net.urgent_cost) = (true, cost);
         let mut most = 0;
         for _ in 0..500 {
             world.run_for(ms(1));
