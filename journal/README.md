@@ -110,6 +110,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 142 | [Slow Bitcoin nodes, and long queues](142-slow-bitcoin-nodes-and-long-queues.md) | A call that has timed out keeps its seat, a busy node is asked again at once, and a queue calls up no stand-by. | Yes |
 | 149 | [One rule for the sweep's threads](149-one-rule-for-the-sweep.md) | They stop for a payout only as far as they have waited for processors. That halves a sweep on real machines, and costs a hundred signers on one host. | Yes |
 | 150 | [Slow members in a sweep](150-slow-members-in-a-sweep.md) | A member that is late is the last choice for n times its delay, and the next nonces are ordered ahead. | Yes |
+| 151 | [Where a signer's time goes](151-where-a-signers-time-goes.md) | Three fifths go on following the log, and key generation waits for the log too. Neither was cut. | Yes |
 
 ## Gateways and clients
 
