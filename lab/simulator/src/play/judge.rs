@@ -149,10 +149,18 @@ impl World {
         if let Some(forked_at) = self.faults.forked_at {
             return self.findings.is_over |= self.now >= forked_at + FORK_LENGTH;
         }
-        let patience = PATIENCE.max(self.blocks(PATIENCE_BLOCKS));
+        let expiry = if self.findings.awaits_expiry { self.scenario.expiry_blocks as u32 } else { 0 };
+        let patience = PATIENCE.max(self.blocks(PATIENCE_BLOCKS)) + self.blocks(expiry);
+        let is_late = self.now >= self.faults.calm_from + patience;
         match self.undone(&self.log.state()) {
             None => self.findings.is_over |= self.now >= self.faults.calm_from,
-            Some(undone) if self.now >= self.faults.calm_from + patience => {
+            Some(_)
+                if is_late && !self.findings.awaits_expiry && self.is_pinned_by_a_deep_reorganisation() =>
+            {
+                self.findings.awaits_expiry = true;
+                self.note(format_args!("bug 94: the run goes on until the mempool has expired"));
+            }
+            Some(undone) if is_late => {
                 self.findings.failures.push(format!("{undone}, {patience:?} after the last fault"));
                 self.findings.is_over = true;
                 self.note(format_args!("{:?}", self.log.state().books()));
@@ -160,6 +168,19 @@ impl World {
             }
             Some(_) => {}
         }
+    }
+
+    /// Whether a settled transaction is back in the mempool, with two of our own that spend its coins. No child can then
+    /// be added or evict them, and P4 sets no limit until they expire (journal/bugs/94).
+    fn is_pinned_by_a_deep_reorganisation(&self) -> bool {
+        let (state, mempool) = (self.log.state(), self.chain.ledger.mempool());
+        let undone =
+            state.vault().flights().filter(|flight| flight.orphaned).map(|flight| flight.planned.txid);
+        undone.filter(|txid| mempool.get(*txid).is_some()).any(|txid| {
+            let family = mempool.with_descendants([txid]);
+            family.iter().filter(|other| **other != txid && state.vault().flight_of(other).is_some()).count()
+                >= 2
+        })
     }
 
     fn undone(&self, state: &State) -> Option<&'static str> {

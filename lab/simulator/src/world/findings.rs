@@ -15,6 +15,8 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Findings {
     pub is_over: bool,
+    /// Whether its time has been extended, which happens once at most.
+    pub awaits_expiry: bool,
     pub failures: Vec<String>,
     pub nonce_uses: Vec<NonceUse>,
     pub signed_without_mandate: bool,
