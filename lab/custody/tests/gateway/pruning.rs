@@ -40,6 +40,13 @@ fn copies(bank: &Bank, volume: u64) -> usize {
     logs.iter().chain(&records).filter(|folder| folder.exists()).count()
 }
 
+/// A replica replaces a bad file only under this lock, so until it is dropped the file stays bad.
+fn keep_from_mending(archive: &std::path::Path) -> Result<fs::File> {
+    let folder = fs::File::open(archive)?;
+    folder.lock()?;
+    Ok(folder)
+}
+
 async fn await_complaint(devnet: &Devnet, name: &str, words: &str) -> Result<()> {
     let log = devnet.dir().join(name).join("log");
     eventually(words, async || fs::read_to_string(&log).ok()?.contains(words).then_some(())).await
@@ -74,6 +81,7 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
     let bad = devnet.dir().join("bad");
     fs::create_dir(&bad)?;
     fs::write(bad.join("volume-00000.log"), "rot")?;
+    let unmendable = keep_from_mending(&bad)?;
     fs::rename(bad, &archive)?;
     for name in REPLICAS.into_iter().chain(SIGNERS).chain(["g2"]) {
         await_complaint(devnet, name, "volume-00000.log").await?;
@@ -87,6 +95,7 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
 
     // Each is killed as soon as it is seen to prune.
     fs::remove_file(archive.join("volume-00000.log"))?;
+    drop(unmendable);
     let note = devnet.data_dir("b2").join("first-volume");
     eventually("the replica to prune", async || note.exists().then_some(())).await?;
     devnet.restart("b2").await?;
@@ -161,11 +170,13 @@ async fn a_replica_archives_a_volume_again_once_its_bad_file_is_moved_away() -> 
     fs::create_dir(devnet.dir().join("archive"))?;
     devnet.up().await?;
     eventually("two volumes to be archived", async || file(1).exists().then_some(())).await?;
+    let unmendable = keep_from_mending(&devnet.dir().join("archive"))?;
     fs::write(file(0), "rot")?;
     fs::write(devnet.data_dir("b1").join("ballast"), vec![1; 20 << 20])?;
     await_complaint(&devnet, "b1", "volume-00000.log").await?;
 
     fs::remove_file(file(0))?;
+    drop(unmendable);
     let note = devnet.data_dir("b1").join("first-volume");
     eventually("the replica to prune", async || note.exists().then_some(())).await?;
     assert!(file(0).exists(), "it has pruned a volume that no archive holds");
