@@ -173,7 +173,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 125 | [A ledger node at each provider](125-a-ledger-node-at-each-provider.md) | Each has its own mempool, and Core's threads, queue and relay. Only the way to the miner has no delay. | Yes |
 | 126 | [One record from six clocks](126-one-record-from-six-clocks.md) | Times cross machines by round trips, with a bound, and the checker demands proof of the payouts' order. | Yes |
 | 127 | [The stand-in at four million coins](127-the-stand-in-at-four-million-coins.md) | The funding pays in instalments, and the record is read without its repeats. The full size is not yet run. | Yes |
-| 166 | [A second reading of rules 5](166-a-second-reading-of-rules-5.md) | A model that wrote none of the changes found a wrong credit at the upgrade, and missed four bugs beside it. Three tests are milder, two with their promises. | Yes |
+| 166 | [A second reading of rules 5](166-a-second-reading-of-rules-5.md) | A model that wrote none of the changes found a wrong credit at the upgrade, and missed four bugs beside it. It names each test that became milder. | Yes |
 
 ## The project
 
