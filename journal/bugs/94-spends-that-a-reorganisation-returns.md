@@ -26,3 +26,5 @@ The one rule that works is to pay `max_fee_rate` on every payout from the start.
 
 **Tests.** `known_bug_94_after_a_shallow_reorganisation_a_child_gets_past_two_spends` runs signers against the stand-in ledger's own mempool. `after_a_shallow_reorganisation_a_child_evicts_a_recipients_only_spend` is the control, and `a_payout_whose_child_is_kept_out_settles_once_fees_fall` shows the first way out.
 The other two were not played. Those mempool rules come from our reading of Bitcoin Core, and have not run against it.
+
+**It needs no recipient.** After a deep reorganisation, two of our own payouts that spend one returned sweep do the same. Seed 101 of `hostile-ledger` with real expiry shows it, and the planner could prevent that case: see [entry 166](../166-a-second-reading-of-rules-5.md#seed-101-of-hostile-ledger-with-real-expiry).
