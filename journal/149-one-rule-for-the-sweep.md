@@ -23,9 +23,9 @@ It earns four times that wait, less a quarter of its work, and at most seven tim
 
 Runs are `custody bench handover` on 32 vCPUs (AMD EPYC, no IFMA) that ran nothing else. Every one was correct. Cells give the wait in ms, and then the sweep in seconds.
 *Short* runs have `--depositors 20000 --warm-up 2 --set confirmation_depth=2 --set grace_blocks=2`. *Providers* adds `--signers 100 --network providers --burst 1000 --fault lose-provider`.
-Seeds are 1490 to 1492. Each series had another machine, so compare within one.
+Seeds are 1490 to 1492. Each series had another machine, so compare within one. Both patches have since been moved to `bf18c934`, and not built there.
 
-**First series,** all short, by [these switches](149-trials.patch) on `3cf1f59e`:
+**First series,** all short, by [these switches](149-trials.patch), which ran on `3cf1f59e`:
 
 | A job begins | 64 signers | 100 signers |
 |---|---|---|
@@ -43,7 +43,7 @@ Seeds are 1490 to 1492. Each series had another machine, so compare within one.
 | 1.5, with four threads in each signer | 130, 131; 4.0, 3.7 | 163, 194; 7.5, 8.0 |
 | 2 | 132, 129; 3.4, 3.5 | 172, 204; 6.5, 7.4 |
 
-**Third series,** with a limit of 3, as [a whole patch](149-ready-threads.patch) on `5a82b2e4`. Other tenants took 36 to 684 s from each set of runs, and more from the new code's.
+**Third series,** with a limit of 3, as [a whole patch](149-ready-threads.patch), which ran on `5a82b2e4`. Other tenants took 36 to 684 s from each set of runs, and more from the new code's.
 
 | | The default | Providers | 100 signers, short |
 |---|---|---|---|
@@ -73,6 +73,7 @@ We did not try the idle class again. A job that has begun there cannot be helped
 | with this entry and 150 | **33.7** | 28.2 | 1,295 | 779 | 2.0 |
 
 Neither change touches the log, whose failed views set the wait and key generation, so those gains may be luck.
+Two more runs without these changes swept in 52 and 53 s, one with a new log and one that lost the west. So "before" varies, and the gain is a third to a half.
 
 - After the loss it swept 14,600 to 15,600 coins a second, of the ledger's 17,400. The five seconds around the loss had 7,700.
 - The member that was last most often was so in 6% of the sweeps. Before, three were in over half.
@@ -88,4 +89,6 @@ Neither change touches the log, whose failed views set the wait and key generati
 
 1. **The waits of 100 signers at one site.** We did not trace them. By [entry 97](97-the-last-series.md), the first thing to try is beginning with 300 ms saved. Next are a bound of 12 in place of 7, and one thread.
 2. **The longer sweep at providers on one host.** Stops can now be seven times the work, where rests were three. Entry 150's changes of team also cost nonces. We did not separate the two.
-3. A sweep at one site on real machines, which the gate had slowed, and one with four or more processors for each signer.
+3. **The target is 33 s,** and we have one run. The west's loss, and a tenth of the signers at a quarter of their speed, were played only in virtual time.
+4. Bug 35's own case, of 48 busy loops, was not played again. The liars' sweep test, with 64 signers in a test build, ran out of time on five vCPUs of an overloaded host. The old code was not run there.
+5. A sweep at one site on real machines, which the gate had slowed, and one with four or more processors for each signer.

@@ -46,7 +46,7 @@ On real machines it took 2.0 s in the run of entry 149, against a limit of 0.9.
 | posted its verdict | 1.19 | 1.44 |
 | proved its share | 1.79 | 1.91 |
 
-**The second from dealings to verdicts is mostly the log's.** The run's longest gap, of 574 ms, was ended by a block of 436 kB just then.
+**The second from dealings to verdicts is mostly the log's.** The run's longest gap, of 574 ms, was ended by a block of 436 kB just then. With a prototype of another log and of other sessions for payouts, and the same ceremony, one run took 1.3 s.
 A member computes for 0.1 s in all. Applying a block, which includes checking dealings and deriving the key, took 22 ms at the p99 over the handover. We did not time the ceremony's blocks apart.
 
 Moving those checks out of `State::apply` would change the rules, since the block that holds a dealing excludes its dealer. [Entry 72](72-a-hundred-on-one-host.md) tried a member's own checks at low priority, and saw no gain. So we left both.
