@@ -7,6 +7,7 @@ use std::{
 };
 
 use audit::{Auditor, Failure};
+use bitcoin::Txid;
 use federation::{
     Digest, Event, Height, State,
     ceremony::Exclusion,
@@ -152,11 +153,11 @@ impl World {
         let expiry = if self.findings.awaits_expiry { self.scenario.expiry_blocks as u32 } else { 0 };
         let patience = PATIENCE.max(self.blocks(PATIENCE_BLOCKS)) + self.blocks(expiry);
         let is_late = self.now >= self.faults.calm_from + patience;
-        match self.undone(&self.log.state()) {
+        let state = self.log.state();
+        let only_a_pin_is_left = || self.undone(&state, &self.pinned(&state)).is_none();
+        match self.undone(&state, &BTreeSet::new()) {
             None => self.findings.is_over |= self.now >= self.faults.calm_from,
-            Some(_)
-                if is_late && !self.findings.awaits_expiry && self.is_pinned_by_a_deep_reorganisation() =>
-            {
+            Some(_) if is_late && !self.findings.awaits_expiry && only_a_pin_is_left() => {
                 self.findings.awaits_expiry = true;
                 self.note(format_args!("bug 94: the run goes on until the mempool has expired"));
             }
@@ -170,34 +171,50 @@ impl World {
         }
     }
 
-    /// Whether a settled transaction is back in the mempool, with two of our own that spend its coins. No child can then
-    /// be added or evict them, and P4 sets no limit until they expire (journal/bugs/94).
-    fn is_pinned_by_a_deep_reorganisation(&self) -> bool {
-        let (state, mempool) = (self.log.state(), self.chain.ledger.mempool());
-        let undone =
-            state.vault().flights().filter(|flight| flight.orphaned).map(|flight| flight.planned.txid);
-        undone.filter(|txid| mempool.get(*txid).is_some()).any(|txid| {
-            let family = mempool.with_descendants([txid]);
-            family.iter().filter(|other| **other != txid && state.vault().flight_of(other).is_some()).count()
-                >= 2
-        })
+    /// Settled transactions that are back in the mempool with two of our own descendants, and all that spends their coins.
+    /// No child can then be added or evict those, and P4 sets no limit until they expire (journal/bugs/94).
+    fn pinned(&self, state: &State) -> BTreeSet<Txid> {
+        let (vault, mempool) = (state.vault(), self.chain.ledger.mempool());
+        let undone = vault.flights().filter(|flight| flight.orphaned).map(|flight| flight.planned.txid);
+        let families = undone.filter(|txid| mempool.get(*txid).is_some()).map(|txid| {
+            let ours =
+                mempool.with_descendants([txid]).into_iter().filter(|it| vault.flight_of(it).is_some());
+            BTreeSet::from_iter(ours.chain([txid]))
+        });
+        let mut pinned: BTreeSet<Txid> = families.filter(|family| family.len() > 2).flatten().collect();
+        // A transaction is planned after those whose coins it spends.
+        for planned in vault.flights().map(|flight| &flight.planned) {
+            if planned.inputs.iter().any(|coin| pinned.contains(&coin.outpoint.txid)) {
+                pinned.insert(planned.txid);
+            }
+        }
+        pinned
     }
 
-    fn undone(&self, state: &State) -> Option<&'static str> {
+    /// The first duty that is not done. These `pinned` transactions are excused, and so is a handover that they hold up.
+    fn undone(&self, state: &State, pinned: &BTreeSet<Txid>) -> Option<&'static str> {
+        let excused = pinned.iter().filter_map(|txid| state.vault().flight_of(txid));
+        let excused: BTreeSet<_> =
+            excused.flat_map(|it| &it.planned.payments).map(|it| it.sequence).collect();
+        let is_held_up = !pinned.is_empty();
         let settled = state.settled_height();
         let is_owed = |epoch| state.holders(epoch).retired_time.is_none();
         let stuck =
             state.vault().flights().filter(|flight| flight.orphaned || is_owed(flight.planned.signer));
+        let stuck = stuck.filter(|flight| !pinned.contains(&flight.planned.txid));
         let duties = [
             (state.active().is_some(), "no key is active"),
             (!self.faults.is_cutting, "a cut is not over"),
-            (state.books().unsettled.count == 0, "P4 is broken: an accepted withdrawal has not settled"),
+            (
+                state.books().unsettled.count <= excused.len() as u64,
+                "P4 is broken: an accepted withdrawal has not settled",
+            ),
             (!state.is_halted(), "the federation is halted"),
             (self.is_settled_on_chain(state), "the settled block is not on the chain"),
             (settled > self.people.last_order_tip, "blocks do not settle"),
-            (self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
+            (is_held_up || self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
             (
-                !self.scenario.awaits_bequests() || state.unbequeathed().next().is_none(),
+                is_held_up || !self.scenario.awaits_bequests() || state.unbequeathed().next().is_none(),
                 "a retired key is not inherited",
             ),
             (self.has_amended(state), "an amendment has not been carried"),
