@@ -69,7 +69,7 @@ Both payouts spend the sweep's outputs, so the bug needs no recipient, and no sp
 
 **The test asked more than is promised,** since P4 sets no limit for a payout whose coin a deep reorganisation has undone. Its replacement keeps the seed and every other check, and waits for the mempool's expiry if such a pin exists after 300 s.
 
-**That replacement is milder than it need be.** Once there is a pin, all that is undone gets the 2,016 blocks, also what has nothing to do with it. To be as strict, it must fail at 300 s unless all that is left waits for the pin. That is still to do.
+**That replacement is milder than it need be.** Once there is a pin, all that is undone gets the 2,016 blocks, also what has nothing to do with it. To be as strict, it must fail at 300 s unless all that is left waits for the pin. It does so now.
 
 ## The tests of pruning
 

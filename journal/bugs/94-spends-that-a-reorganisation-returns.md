@@ -28,3 +28,14 @@ The one rule that works is to pay `max_fee_rate` on every payout from the start.
 The other two were not played. Those mempool rules come from our reading of Bitcoin Core, and have not run against it.
 
 **It needs no recipient.** After a deep reorganisation, two of our own payouts that spend one returned sweep do the same. Seed 101 of `hostile-ledger` with real expiry shows it, and the planner could prevent that case: see [entry 166](../166-a-second-reading-of-rules-5.md#seed-101-of-hostile-ledger-with-real-expiry).
+
+## Our own payouts as the two spends
+
+A deep reorganisation can return a sweep to the mempool together with two payouts that spend its outputs. No recipient acts, and the same argument leaves no way out. P4 sets no limit for such a payout. The planner could prevent it only by not spending its own change until that has seasoned.
+
+The simulator's `--real-expiry --profile hostile-ledger --seed 101` met this under rules 5. It is not new: on seeds 300 to 2,299, which CI does not play, `3cf1f59e` failed 9 times with work left undone. We did not trace those nine.
+
+The judge demanded an end within 300 s. It now lets the mempool expire if all that is left waits for such a pin, and then demands the same. Its first form excused all undone work, which a second reader found too mild. With that form, three of those 2,000 seeds ran on for two weeks of blocks, and **two still failed, as they do at `3cf1f59e`. Neither has been traced:**
+
+- Seed 425: a handover is not complete 300 s after the last fault.
+- Seed 1144: a withdrawal reaches the ledger only once the mempool has expired.
