@@ -35,7 +35,7 @@ A deep reorganisation can return a sweep to the mempool together with two payout
 
 The simulator's `--real-expiry --profile hostile-ledger --seed 101` met this under rules 5. It is not new: on seeds 300 to 2,299, which CI does not play, `3cf1f59e` failed 9 times with work left undone. We did not trace those nine.
 
-The judge demanded an end within 300 s. It now lets the mempool expire if all that is left waits for such a pin, and then demands the same. Its first form excused all undone work, which a second reader found too mild. With that form, three of those 2,000 seeds ran on for two weeks of blocks, and **two still failed, as they do at `3cf1f59e`. Neither has been traced:**
+The judge demanded an end within 300 s. It now waits for as long as all that is left waits for such a pin, at most until the mempool's expiry, and then demands the same. Its first form excused all undone work, and its second looked only once and excused every handover. Second readers found both too mild. With the first form, three of those 2,000 seeds ran on for two weeks of blocks, and **two still failed, as they do at `3cf1f59e`. Neither has been traced:**
 
 - Seed 425: a handover is not complete 300 s after the last fault.
 - Seed 1144: a withdrawal reaches the ledger only once the mempool has expired.

@@ -150,18 +150,17 @@ impl World {
         if let Some(forked_at) = self.faults.forked_at {
             return self.findings.is_over |= self.now >= forked_at + FORK_LENGTH;
         }
-        let expiry = if self.findings.awaits_expiry { self.scenario.expiry_blocks as u32 } else { 0 };
-        let patience = PATIENCE.max(self.blocks(PATIENCE_BLOCKS)) + self.blocks(expiry);
-        let is_late = self.now >= self.faults.calm_from + patience;
-        let state = self.log.state();
-        let only_a_pin_is_left = || self.undone(&state, &self.pinned(&state)).is_none();
+        let (patience, state) = (PATIENCE.max(self.blocks(PATIENCE_BLOCKS)), self.log.state());
+        // While a pin is all that is left, and until it must have expired, the patience begins anew.
+        let may_be_pinned = patience..self.blocks(self.scenario.expiry_blocks as u32);
+        if may_be_pinned.contains(&self.now.saturating_sub(self.faults.calm_from))
+            && self.undone(&state, &self.pinned(&state)).is_none()
+        {
+            self.findings.excused_until = self.now;
+        }
         match self.undone(&state, &BTreeSet::new()) {
             None => self.findings.is_over |= self.now >= self.faults.calm_from,
-            Some(_) if is_late && !self.findings.awaits_expiry && only_a_pin_is_left() => {
-                self.findings.awaits_expiry = true;
-                self.note(format_args!("bug 94: the run goes on until the mempool has expired"));
-            }
-            Some(undone) if is_late => {
+            Some(undone) if self.now >= self.faults.calm_from.max(self.findings.excused_until) + patience => {
                 self.findings.failures.push(format!("{undone}, {patience:?} after the last fault"));
                 self.findings.is_over = true;
                 self.note(format_args!("{:?}", self.log.state().books()));
@@ -193,10 +192,15 @@ impl World {
 
     /// The first duty that is not done. These `pinned` transactions are excused, and so is a handover that they hold up.
     fn undone(&self, state: &State, pinned: &BTreeSet<Txid>) -> Option<&'static str> {
-        let excused = pinned.iter().filter_map(|txid| state.vault().flight_of(txid));
+        let excused =
+            pinned.iter().filter_map(|txid| state.vault().flight_of(txid)).filter(|it| !it.orphaned);
         let excused: BTreeSet<_> =
             excused.flat_map(|it| &it.planned.payments).map(|it| it.sequence).collect();
-        let is_held_up = !pinned.is_empty();
+        let old = state.unretired_epochs().filter(|it| it.last_grace_height.is_some());
+        let is_held_up = !pinned.is_empty()
+            && old
+                .flat_map(|it| state.flights_awaited_by(it.epoch))
+                .any(|it| pinned.contains(&it.planned.txid));
         let settled = state.settled_height();
         let is_owed = |epoch| state.holders(epoch).retired_time.is_none();
         let stuck =

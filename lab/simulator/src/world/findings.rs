@@ -15,8 +15,8 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Findings {
     pub is_over: bool,
-    /// Whether its time has been extended, which happens once at most.
-    pub awaits_expiry: bool,
+    /// When all that was left to do last waited for a pin that nothing but the mempool's expiry ends.
+    pub excused_until: Time,
     pub failures: Vec<String>,
     pub nonce_uses: Vec<NonceUse>,
     pub signed_without_mandate: bool,
