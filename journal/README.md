@@ -65,6 +65,10 @@ Each numbered file records one decision: the problem, the options with their fig
 | 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. | Yes |
 | 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. | Yes |
 | 78 | [Lost peers and hopeless views](78-lost-peers-and-hopeless-views.md) | A replica no longer waits on lost peers for a block. Heartbeats that end a hopeless view showed no gain, and are a patch. | Yes |
+| 135 | [One standing leader](135-one-standing-leader.md) | The leader owes echoes, blocks and demanded entries, and loses its term once f + 1 find it late. | A patch, with what is left |
+| 136 | [One journal for consensus](136-one-journal-for-consensus.md) | The engine waits for no sync, and what it sends does. A block costs 3 syncs, not 19. | In 135's patch |
+| 137 | [Proposals name their entries](137-proposals-name-their-entries.md) | Voters build blocks from their own queues, and demand what the leader leaves out. | In 135's patch |
+| 138 | [Replicas in virtual time](138-replicas-in-virtual-time.md) | Real replicas run on simulated links, disks and processors, and a seed replays exactly. | In 135's patch |
 
 ## Confirmation and recovery
 
