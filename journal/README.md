@@ -168,7 +168,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 25 | [The stand-in ledger](25-stand-in-ledger.md) | Our ledger refuses what it does not model, so that it hides no bug. | Yes |
 | 28 | [Fault tests](28-fault-tests.md) | A simulator, chaos, fuzzers and two checkers test the promises, and each check is shown to fail. | Yes |
 | 30 | [Greedy parties](30-greedy-parties.md) | The harness plays one greedy party of each kind, all at once, because their harms multiply. | Yes |
-| 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. | Yes |
+| 44 | [Lanes in CI](44-lanes.md) | Small federations run side by side on processors of their own, and large ones get the whole machine. | Partly; 118 replaced the lanes |
+| 118 | [One queue for CI](118-one-queue-for-ci.md) | All is built first, and each timed step then gets processors of its own. | Yes |
 | 82 | [One outside checker](82-one-outside-checker.md) | Two Python checkers share one command, one devnet and one reader of the record. | Yes |
 | 95 | [A second reading](95-a-second-reading.md) | The late changes were read by a model that wrote none. A looser fault test was refused. | Yes |
 | 94 | [The check from outside](94-the-check-from-outside.md) | CI keeps the time limits of the calm profile, since a version without them is less strict. New seeds found two faults of the checker. | Yes |
