@@ -15,6 +15,8 @@ A model that wrote none of the code ran release builds as real processes, under 
 
 **The last build that we ran is `210793fe`.** The fixes of 811, 812 and 815 and the sweep's new scheduling came later, so this check does not cover them. The fixes' authors played our scripts, which held. The check must be repeated.
 
+[This patch](165-scripts.patch) has our scripts. They need the earlier testers' `net.py`, which is not in this repository.
+
 ## The promises
 
 They come from the brief, and from the changes to the README, SECURITY.md, the changelog and the manual.

@@ -1,6 +1,6 @@
 # 814. A password passed for a port, or was in a key
 
-**Status:** fixed.
+**Status:** partly fixed.
 
 **Found** by an outside tester, in the fix of [280](280-a-password-in-an-error.md).
 
@@ -15,3 +15,5 @@
 **Test.** `a_password_that_starts_like_a_port_or_a_time_or_is_in_a_key_is_hidden`. Nine of its ten cases leaked before.
 
 **Cost.** A URL whose host has no dot, and that has a port and a path, is shown without those two.
+
+**Left,** with no expected failure. A password that has an `@` in it, in a URL that lacks its last `@`, reads as a host and can show. That was 12 of 1,152 outputs.

@@ -383,5 +383,5 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 811 | [An opening took a payment while an idle federation's members were dead](811-dead-members-of-an-idle-federation.md) | fixed | An idle federation's first opening usually gets one 503. |
 | 812 | [After a short outage, an idle federation deferred openings for a minute](812-openings-waited-for-a-heartbeat.md) | fixed before any release | A funded account can keep an idle log awake for free, as before. |
 | 813 | [A sound payment is held if it replaces a block that was unread at its opening](813-a-sound-payment-in-a-rival-block.md) | open | |
-| 814 | [A password passed for a port, or was in a key](814-a-password-passed-for-a-port.md) | fixed | Some URLs with a path are shown without it. |
+| 814 | [A password passed for a port, or was in a key](814-a-password-passed-for-a-port.md) | partly fixed | Some URLs with a path are shown without it. |
 | 815 | [A peer stayed at a replica's empty copy, beside a sound archive](815-a-peer-stayed-at-an-empty-copy.md) | fixed before any release, with no test | Readers of a finished segment may have to call again. |
