@@ -39,3 +39,9 @@ The judge demanded an end within 300 s. It now waits for as long as all that is 
 
 - Seed 425: a handover is not complete 300 s after the last fault.
 - Seed 1144: a withdrawal reaches the ledger only once the mempool has expired.
+
+**A third reader found today's judge still milder than P4's exception.** That concerns only runs with `--real-expiry` that have such a pin, and all must still end by the expiry and one patience more. Still to do:
+
+- One old epoch that awaits a pinned transaction excuses every handover and bequest. It should excuse only its own.
+- Any duty that lapses after an excused moment gets a fresh patience.
+- It checks neither that the pinned transactions pay too little, nor that their descendants were signed.
