@@ -21,10 +21,12 @@ pub struct Machine {
     pub stolen_ms: u64,
     /// The time at work of its busiest disk.
     pub disk_ms: u64,
-    /// By its busiest interface.
+    /// By its busiest interface but the loopback.
     pub sent_bytes: u64,
     /// By the same.
     pub received_bytes: u64,
+    /// What its processes have sent to one another.
+    pub loopback_bytes: u64,
 }
 
 impl Machine {
@@ -35,8 +37,9 @@ impl Machine {
 
         let kernel = KernelStats::current().ok()?;
         let (all, threads) = (&kernel.total, Process::myself().and_then(|it| it.tasks()).ok()?);
-        let interfaces = procfs::net::dev_status().unwrap_or_default().into_values();
-        let traffic = interfaces.map(|it| (it.sent_bytes, it.recv_bytes));
+        let mut interfaces = procfs::net::dev_status().unwrap_or_default();
+        let loopback_bytes = interfaces.remove("lo").map_or(0, |it| it.sent_bytes);
+        let traffic = interfaces.values().map(|it| (it.sent_bytes, it.recv_bytes));
         let (sent_bytes, received_bytes) = traffic.max_by_key(|(sent, got)| sent + got).unwrap_or_default();
         let disks = procfs::diskstats().unwrap_or_default();
         let interrupts_ms = all.irq_ms().unwrap_or(0) + all.softirq_ms().unwrap_or(0);
@@ -51,6 +54,7 @@ impl Machine {
             disk_ms: disks.iter().map(|it| it.time_in_progress).max().unwrap_or(0),
             sent_bytes,
             received_bytes,
+            loopback_bytes,
         })
     }
 

@@ -197,6 +197,9 @@ impl History {
         let mut taken = HashSet::new();
         let firsts =
             self.submissions.iter().filter(|it| it.accepted && taken.insert(Arc::as_ptr(&it.transaction)));
+        // The funding may be hours older than our first reading of the ledger's clock, and ends no wait.
+        let began_us = self.exchanges.iter().map(|it| it.scheduled_us).min().unwrap_or(0);
+        let firsts = firsts.filter(|it| it.time_us + it.error_us >= began_us);
         firsts.map(|it| it.error_us).max().unwrap_or(0) as f64 / 1e3
     }
 

@@ -32,6 +32,7 @@ pub(super) struct Doing {
     disk: f64,
     sent_mb: f64,
     received_mb: f64,
+    loopback_mb: f64,
 }
 
 impl Doing {
@@ -61,6 +62,7 @@ impl Doing {
             disk: 100.0 * grown(|it| it.disk_ms),
             sent_mb: grown(|it| it.sent_bytes) / 1e3,
             received_mb: grown(|it| it.received_bytes) / 1e3,
+            loopback_mb: grown(|it| it.loopback_bytes) / 1e3,
         })
     }
 }
@@ -103,6 +105,7 @@ pub(super) fn write(trace: &Trace, times: &Range<f64>, until: &str, out: &mut Ma
         row("its disk was busy, %", |it| it.disk),
         row("it sent, MB/s", |it| it.sent_mb),
         row("it received, MB/s", |it| it.received_mb),
+        row("over its loopback, MB/s", |it| it.loopback_mb),
     ];
     out.table(["", a, b, c, d, e], rows);
 
