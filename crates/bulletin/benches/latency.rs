@@ -167,7 +167,7 @@ async fn steady() {
     bench.measure("130 readers, bursts of 128 x 8 kB", CEREMONY).await;
 }
 
-/// Leaders change with every block, so the victim is the leader within 100 ms of its fault.
+/// The first replica leads.
 async fn faults() {
     let (mut bench, brief) = (one_site(130).await, Traffic { seconds: 3, ..LIGHT });
     for index in 0..4 {

@@ -52,7 +52,7 @@ pub(crate) fn take_array<const N: usize>(buf: &mut impl Buf) -> Result<[u8; N], 
 }
 
 /// Takes a `u32` length, and that many bytes.
-fn take_sized(buf: &mut impl Buf, max_bytes: usize) -> Result<Bytes, Malformed> {
+pub(crate) fn take_sized(buf: &mut impl Buf, max_bytes: usize) -> Result<Bytes, Malformed> {
     let length = buf.try_get_u32()? as usize;
     if length > max_bytes.min(buf.remaining()) {
         return Err(Malformed("a length is out of range"));

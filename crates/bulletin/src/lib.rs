@@ -36,7 +36,7 @@ pub use chain::{Fork, Verified};
 pub use cluster::{Cluster, InvalidCluster, ReplicaInfo, ReplicaKey, check_addresses};
 pub use reader::{AtFork, Progress, Reader, block_at};
 pub use replica::{
-    Archived, Config, Leaders, Limits, Local, OwnLog, Preset, Replica, ReplicaError, Status, Timing, Volume,
+    Archived, Config, Limits, Local, OwnLog, Preset, Replica, ReplicaError, Status, Timing, Volume,
 };
 pub use resupply::{Certified, Holder, Holding, keep_offering};
 pub use survey::Sighting;

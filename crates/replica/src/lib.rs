@@ -67,10 +67,8 @@ pub struct Config {
     pub client_listen: SocketAddr,
     /// Where `/metrics`, `/healthz`, `/readyz` and `/snapshots` are served.
     pub metrics: SocketAddr,
-    // `regions` lets the nearest replicas lead, and propose early. It is off if the field is left out, but `config
-    // new` writes it. Use it when replicas are far apart. Early proposals gained about half of the 60 ms that a
-    // standing leader would. The price is that a liar can lead half of the views, and not a quarter
-    // (journal/15-leading-the-log.md).
+    // `regions` lets a leader's echo take 325 ms and its block 900. It is off if the field is left out, but `config new` writes
+    // it. Use it when replicas are far apart. The price is that a lying leader lasts longer (journal/135-one-standing-leader.md).
     /// The timing that suits the network. All replicas should use the same.
     #[serde(default)]
     pub timing: Preset,

@@ -35,6 +35,8 @@ struct Standing {
     signed_at: Option<Instant>,
     /// The same, for an answer which said that its log is growing.
     live_at: Option<Instant>,
+    /// Whether it has ever said so. A spare never does.
+    was_live: bool,
     height: u64,
     round_trip: Option<Duration>,
     /// The most that its recent answers took beyond that.
@@ -104,6 +106,7 @@ impl Sources {
         let standing = &mut self.replicas[replica];
         standing.heard_at = Some(asked_at);
         standing.live_at = live.then_some(asked_at);
+        standing.was_live |= live;
         standing.height = height;
         // Queues only ever add to a round trip, so the least is the distance.
         let least = standing.round_trip.map_or(round_trip, |least| least.min(round_trip));
@@ -202,7 +205,7 @@ impl Sources {
         self.debt = None;
     }
 
-    /// Picks a source if there is none, or if a good one is clearly nearer. Returns it if it is new.
+    /// Picks a source if there is none, if it limps, or if a good one is clearly nearer. Returns it if it is new.
     pub fn choose(&mut self, now: Instant) -> Option<usize> {
         let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
         let up = (0..self.replicas.len()).filter(|&i| self.is_up(i, now));
@@ -214,6 +217,11 @@ impl Sources {
                     self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
                 (lacks_next, shunned_until(i), distance(i).as_millis() / NEAR.as_millis(), place)
             }),
+            // It may still deliver each block just in time. But the replicas measure one another better than we can.
+            Some(source) if self.replicas[source].was_live && self.replicas[source].live_at.is_none() => up
+                .filter(|&i| shunned_until(i).is_none() && self.replicas[i].live_at.is_some())
+                .filter(|&i| self.replicas[i].height > self.replicas[source].height)
+                .min_by_key(|&i| distance(i)),
             // What is on its way would be sent twice.
             Some(_) if self.debt.is_some() => None,
             Some(source) => up
@@ -238,6 +246,17 @@ mod tests {
         for (replica, round_trip_ms) in [100, 100, 0, 100].into_iter().enumerate() {
             sources.heard(replica, height, true, now, Duration::from_millis(round_trip_ms));
         }
+    }
+
+    #[test]
+    fn a_source_that_stops_being_live_is_left_for_one_that_is_ahead() {
+        let (mut sources, now) = (Sources::new(4, 0, 0, EXTENSION), Instant::now());
+        hear_all(&mut sources, 10, now);
+        assert_eq!(sources.choose(now), Some(2));
+        sources.heard(2, 10, false, now, Duration::ZERO);
+        assert_eq!(sources.choose(now), None);
+        sources.heard(1, 11, true, now, Duration::from_millis(100));
+        assert_eq!(sources.choose(now), Some(1));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! A replica sends every block to each of its readers, and every reader checks every entry. So the log must grow no
 //! faster than links and processors allow, whoever writes and whoever leads. The cluster fixes that rate, and nothing
-//! that happens later moves it. Each leader earns an equal share. Every voter keeps a token bucket for each leader, and
+//! that happens later moves it. Each leader earns all of it, and only one leads at a time. Every voter keeps a token bucket for each leader, and
 //! gives no vote to a block that would overdraw it. One such bucket would count only the blocks that this voter was shown, and a
 //! leader could spend each voter's in turn. So it keeps a second, which pays for every block of that leader's that enters the log.
 
@@ -19,7 +19,7 @@ use crate::{
 /// However short an entry is, every reader may have to check a signature for it.
 pub(super) const MIN_COST_BYTES: usize = 256;
 /// A leader can save up for one entry of any size, and no more.
-const MAX_SAVED_BYTES: usize = ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
+pub(super) const MAX_SAVED_BYTES: usize = ENTRY_OVERHEAD_BYTES + MAX_ENTRY_BYTES;
 /// Proposals take unequal times to arrive, so a voter lets a leader spend this far ahead.
 const JITTER: Duration = Duration::from_millis(250);
 
@@ -51,9 +51,9 @@ struct Bucket {
 }
 
 impl Bucket {
-    fn new(cluster: &Cluster, leaders: usize) -> Self {
+    fn new(cluster: &Cluster) -> Self {
         let max_earned_bytes = cluster.bytes_in(BURST).min(MAX_BODY_BYTES - MAX_SAVED_BYTES) as f64;
-        let bytes_per_s = f64::from(cluster.bytes_per_s.get()) / leaders as f64;
+        let bytes_per_s = f64::from(cluster.bytes_per_s.get());
         Self { bytes_per_s, max_earned_bytes, balance_bytes: 0.0, updated_at: None }
     }
 
@@ -96,8 +96,8 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    pub fn new(cluster: &Cluster, replicas: usize, leaders: usize) -> Self {
-        let buckets = vec![Bucket::new(cluster, leaders); replicas];
+    pub fn new(cluster: &Cluster, replicas: usize) -> Self {
+        let buckets = vec![Bucket::new(cluster); replicas];
         Self { voted: buckets.clone(), logged: buckets, notarized: VecDeque::new() }
     }
 
@@ -148,16 +148,16 @@ impl Budget {
 mod tests {
     use super::*;
 
-    /// A voter on a log of 100 kB/s, which has two leaders.
+    /// A voter on a log of 50 kB/s.
     fn voter() -> Budget {
         let cluster = Cluster {
             namespace: [0; 32],
             replicas: Vec::new(),
             mirrors: Vec::new(),
             takes_bare_certificates: false,
-            bytes_per_s: 100_000.try_into().unwrap(),
+            bytes_per_s: 50_000.try_into().unwrap(),
         };
-        Budget::new(&cluster, 4, 2)
+        Budget::new(&cluster, 4)
     }
 
     /// What a voter lets that leader put on the log in 100 s, if it tries this block 40 times a second.

@@ -1,6 +1,6 @@
-//! Keeps the engine from waiting on lost peers for a block or a certificate that it lacks.
+//! Keeps the engine from waiting on lost peers for a certificate that it lacks.
 //!
-//! The library asks one peer at a time, waits long enough for the largest block on the thinnest link, and then most likely
+//! The library asks one peer at a time, waits long enough for the slowest link, and then most likely
 //! asks the same peer again, linked or not. Meanwhile this replica cannot vote, and the log may need it. So a peer whose answer
 //! is overdue counts as having said "I don't have it", and is not asked again until it has been heard from.
 
@@ -15,7 +15,7 @@ use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::peers::Peers;
 use crate::lock;
@@ -48,7 +48,7 @@ struct Request {
 struct Requests {
     open: Vec<Request>,
     least_wait: Duration,
-    /// About twice what each peer's slowest recent answer took, so that a slow link is not asked for the same block for ever.
+    /// About twice what each peer's slowest recent answer took, so that a slow link is not asked for the same thing for ever.
     waits: BTreeMap<PublicKey, Duration>,
     peers: Peers,
 }
@@ -119,8 +119,9 @@ impl<S: CheckedSender<PublicKey = PublicKey>> CheckedSender for Fetching<S> {
     /// When a request is rejected, the library tries another peer at once.
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let message = message.into().coalesce();
+        let now = lock(&self.1).peers.timer.now();
         if let Some((id, REQUEST)) = header(message.as_ref())
-            && !self.recipients().pop().is_some_and(|peer| lock(&self.1).ask(peer, id, Instant::now()))
+            && !self.recipients().pop().is_some_and(|peer| lock(&self.1).ask(peer, id, now))
         {
             return Unreliable::Rejected;
         }
@@ -133,15 +134,19 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Fetching<R> {
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        let timer = lock(&self.1).peers.timer.clone();
         loop {
-            let look_again = match lock(&self.1).give_up(Instant::now()) {
+            let look_again = match lock(&self.1).give_up(timer.now()) {
                 Ok((peer, id)) => return Ok((peer, [&id[..], &[NOT_FOUND]].concat().into())),
                 Err(at) => at,
             };
-            let Ok(message) = timeout_at(look_again, self.0.recv()).await else { continue };
-            let (peer, bytes) = message?;
+            let (peer, bytes) = tokio::select! {
+                biased;
+                message = self.0.recv() => message?,
+                () = timer.sleep_until(look_again) => continue,
+            };
             if let Some((id, tag @ (FOUND | NOT_FOUND))) = header(bytes.as_ref()) {
-                lock(&self.1).answered(&peer, id, tag == FOUND, Instant::now());
+                lock(&self.1).answered(&peer, id, tag == FOUND, timer.now());
             }
             return Ok((peer, bytes));
         }
@@ -162,7 +167,7 @@ mod tests {
 
     fn start() -> (Requests, [PublicKey; 2], Instant) {
         let keys = [0, 1].map(|seed| PrivateKey::from_seed(seed).public_key());
-        (Requests::new(Peers::default(), WAIT), keys, Instant::now())
+        (Requests::new(Peers::new(Arc::new(crate::replica::timer::RealTime)), WAIT), keys, Instant::now())
     }
 
     #[test]

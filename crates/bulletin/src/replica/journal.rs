@@ -1,44 +1,251 @@
-//! The engine's journal of votes, as a replica reads it before the engine starts.
+//! All that consensus keeps on disk, in one sequence: the engine's [files](super::files), blocks, and their certificates.
+//!
+//! Nobody waits for a write. Instead **whatever others could see is [held](Journal::hold) until all that was written before it
+//! is on disk.** So a crash looks to them like one that came a moment earlier, and one sync serves all that has gathered.
 
-use std::io;
-
-use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Artifact};
-use commonware_cryptography::{certificate::Verifier as _, sha256::Digest};
-use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
-use commonware_storage::journal::segmented::variable::{Config, Journal};
-use commonware_utils::NZUsize;
-
-use super::{
-    node::Node,
-    partitions::{VOTES, partition},
-    runtime::Runtime,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    convert::Infallible,
+    io,
+    sync::{Arc, Mutex},
 };
-use crate::certificate::Finalization;
 
-/// Its finality certificates, oldest first. The engine writes each here before the store or the log hears of it.
-pub(super) async fn finalizations(
-    runtime: Runtime,
-    node: &Node,
-    scheme: &Scheme,
-    page_cache: CacheRef,
-) -> io::Result<Vec<Finalization>> {
-    let config = Config {
-        partition: partition(node, VOTES),
-        compression: None,
-        codec_config: scheme.certificate_codec_config(),
-        page_cache,
-        write_buffer: NZUsize!(1 << 16),
-    };
-    let read = async {
-        let journal = Journal::<_, Artifact<Scheme, Digest>>::init(runtime, config).await?;
-        let mut replay = journal.replay(0, 0, NZUsize!(1 << 20), ReadOptions::DONT_CACHE).await?;
-        let mut found = Vec::new();
-        while let Some(item) = replay.next().await {
-            if let (_, _, _, Artifact::Finalization(finalization)) = item? {
-                found.push(finalization);
+use bytes::{Buf, BufMut, Bytes};
+use commonware_runtime::{
+    Metrics, ReadOptions, Storage,
+    buffer::paged::{CacheRef, page_size},
+};
+use commonware_storage::journal::segmented::variable;
+use commonware_utils::NZUsize;
+use tokio::sync::{Notify, watch};
+
+use super::log::Log;
+use crate::{
+    block::{Malformed, RawBlock, take_sized},
+    lock,
+};
+
+/// The journal goes on in a new section after this much, so that old ones can be deleted.
+const SECTION_BYTES: usize = 8 << 20;
+/// With this much waiting for the disk, the engine waits too.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// What something that is held counts for.
+const HELD_BYTES: usize = 4 << 10;
+
+/// The engine's files, by name.
+pub(super) type Files = BTreeMap<Bytes, Vec<u8>>;
+
+pub(super) enum Item {
+    /// Each section starts with all of them.
+    Files(Files),
+    /// A file gets this length, and then these bytes at this offset.
+    Change {
+        name: Bytes,
+        length: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+    Remove {
+        name: Bytes,
+    },
+    Block(RawBlock),
+    Finalization(Bytes),
+}
+
+impl Item {
+    fn encode(&self) -> Bytes {
+        fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
+            out.put_u32(bytes.len() as u32);
+            out.put_slice(bytes);
+        }
+        let mut out = Vec::new();
+        match self {
+            Self::Files(files) => {
+                out.put_u8(0);
+                for (name, bytes) in files {
+                    put_sized(&mut out, name);
+                    put_sized(&mut out, bytes);
+                }
+            }
+            Self::Change { name, length, offset, bytes } => {
+                out.put_u8(1);
+                put_sized(&mut out, name);
+                out.put_u64(*length);
+                out.put_u64(*offset);
+                out.put_slice(bytes);
+            }
+            Self::Remove { name } => out = [&[2], &name[..]].concat(),
+            Self::Block(block) => {
+                out.put_u8(3);
+                block.write(&mut out);
+            }
+            Self::Finalization(certificate) => out = [&[4], &certificate[..]].concat(),
+        }
+        out.into()
+    }
+
+    fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
+        let sized = |bytes: &mut Bytes| take_sized(bytes, usize::MAX);
+        Ok(match bytes.try_get_u8()? {
+            0 => {
+                let mut files = Files::new();
+                while !bytes.is_empty() {
+                    files.insert(sized(&mut bytes)?, sized(&mut bytes)?.into());
+                }
+                Self::Files(files)
+            }
+            1 => {
+                let (name, length, offset) = (sized(&mut bytes)?, bytes.try_get_u64()?, bytes.try_get_u64()?);
+                Self::Change { name, length, offset, bytes }
+            }
+            2 => Self::Remove { name: bytes },
+            3 => Self::Block(RawBlock::read(&mut bytes)?),
+            4 => Self::Finalization(bytes),
+            _ => return Err(Malformed("the journal has an item of an unknown kind")),
+        })
+    }
+}
+
+#[derive(Default)]
+struct State {
+    files: Files,
+    /// That of the highest block.
+    height: u64,
+    unwritten: Vec<Bytes>,
+    held: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+impl State {
+    fn apply(&mut self, item: &Item) {
+        match item {
+            Item::Files(files) => self.files.clone_from(files),
+            Item::Change { name, length, offset, bytes } => {
+                let file = self.files.entry(name.clone()).or_default();
+                file.resize(*length as usize, 0);
+                file[*offset as usize..][..bytes.len()].copy_from_slice(bytes);
+            }
+            Item::Remove { name } => drop(self.files.remove(name)),
+            Item::Block(block) => self.height = self.height.max(block.height),
+            Item::Finalization(_) => {}
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Journal {
+    state: Arc<Mutex<State>>,
+    backlog_bytes: watch::Sender<usize>,
+    is_awaited: Arc<Notify>,
+}
+
+impl Journal {
+    pub fn files<T>(&self, read: impl FnOnce(&Files) -> T) -> T {
+        read(&lock(&self.state).files)
+    }
+
+    pub fn write(&self, item: &Item) {
+        let (bytes, mut state) = (item.encode(), lock(&self.state));
+        state.apply(item);
+        self.backlog_bytes.send_modify(|it| *it += bytes.len());
+        state.unwritten.push(bytes);
+    }
+
+    /// Does this, in its turn, once all that has been written is on disk. Someone must [`Self::sync`] for that.
+    pub fn hold(&self, act: impl FnOnce() + Send + 'static) {
+        let mut state = lock(&self.state);
+        self.backlog_bytes.send_modify(|it| *it += HELD_BYTES);
+        state.held.push(Box::new(act));
+    }
+
+    /// Starts a sync, as soon as the last has ended.
+    pub fn sync(&self) {
+        self.is_awaited.notify_one();
+    }
+
+    pub fn has_room(&self) -> bool {
+        *self.backlog_bytes.borrow() < MAX_BACKLOG_BYTES
+    }
+
+    pub async fn room(&self) {
+        if !self.has_room() {
+            self.sync();
+            let _ = self.backlog_bytes.subscribe().wait_for(|it| *it < MAX_BACKLOG_BYTES).await;
+        }
+    }
+}
+
+/// The journal's side of the disk.
+pub(super) struct Disk<S: Storage + Metrics> {
+    pub journal: Journal,
+    sections: variable::Journal<S, Bytes>,
+    /// Each section, with the greatest height of a block up to its end.
+    heights: VecDeque<(u64, u64)>,
+}
+
+impl<S: Storage + Metrics> Disk<S> {
+    /// Shows every item to `recall`, oldest first.
+    pub async fn open(storage: S, partition: String, mut recall: impl FnMut(Item)) -> io::Result<Self> {
+        let config = variable::Config {
+            partition,
+            compression: None,
+            codec_config: (..).into(),
+            page_cache: CacheRef::new(page_size(4096), NZUsize!(16)),
+            write_buffer: NZUsize!(1 << 20),
+        };
+        let sections = variable::Journal::init(storage, config).await.map_err(io::Error::other)?;
+        let replay = sections.replay(0, 0, NZUsize!(1 << 20), ReadOptions::DONT_CACHE).await;
+        let (mut replay, journal) = (replay.map_err(io::Error::other)?, Journal::default());
+        let mut heights = BTreeMap::from([(0, 0)]);
+        while let Some(next) = replay.next().await {
+            let (section, _, _, bytes) = next.map_err(io::Error::other)?;
+            let (item, mut state) = (Item::decode(bytes).map_err(io::Error::other)?, lock(&journal.state));
+            state.apply(&item);
+            heights.insert(section, state.height);
+            recall(item);
+        }
+        let sections = replay.finish().map_err(io::Error::other)?;
+        // A run that was killed leaves writes that can be read, and that a power cut would still lose.
+        let sections = sections.sync_all().await.map_err(io::Error::other)?;
+        Ok(Self { journal, sections, heights: heights.into_iter().collect() })
+    }
+
+    /// Runs for as long as the disk works.
+    pub async fn keep_syncing(self, log: &Log) -> io::Result<Infallible> {
+        let Self { journal, mut sections, mut heights } = self;
+        let failed = io::Error::other;
+        let mut section = heights.back().map_or(0, |(section, _)| *section);
+        let mut section_bytes = sections.size(section).map_err(failed)? as usize;
+        loop {
+            journal.is_awaited.notified().await;
+            let (unwritten, held, height, files) = {
+                let mut state = lock(&journal.state);
+                let files = (section_bytes >= SECTION_BYTES).then(|| Item::Files(state.files.clone()));
+                (std::mem::take(&mut state.unwritten), std::mem::take(&mut state.held), state.height, files)
+            };
+            for item in &unwritten {
+                (sections, ..) = sections.append(section, item).await.map_err(failed)?;
+            }
+            if !unwritten.is_empty() {
+                sections = sections.sync(section).await.map_err(failed)?;
+                metrics::counter!("bulletin_journal_syncs_total").increment(1);
+            }
+            let bytes: usize = unwritten.iter().map(Bytes::len).sum();
+            journal.backlog_bytes.send_modify(|it| *it -= bytes + held.len() * HELD_BYTES);
+            held.into_iter().for_each(|act| act());
+            section_bytes += bytes;
+
+            if let Some(files) = files {
+                heights.pop_back();
+                heights.extend([(section, height), (section + 1, height)]);
+                (section, section_bytes) = (section + 1, 0);
+                (sections, ..) = sections.append(section, &files.encode()).await.map_err(failed)?;
+                sections = sections.sync(section).await.map_err(failed)?;
+                // A certificate can come a section before its block.
+                while heights.len() > 2 && heights[1].1 <= log.durable_height() {
+                    heights.pop_front();
+                }
+                (sections, _) = sections.prune(heights[0].0).await.map_err(failed)?;
             }
         }
-        replay.finish().map(|_| found)
-    };
-    read.await.map_err(io::Error::other)
+    }
 }

@@ -18,7 +18,7 @@ pub(super) struct Leaps {
     /// The last reading that agreed with the log, and when it was taken.
     agreed: Option<(u64, Instant)>,
     is_in_doubt: bool,
-    /// The leaders that have had this replica's time during this doubt, by their places in the cluster.
+    /// The replicas that have had this replica's time during this doubt, by their places in the cluster.
     seconders: HashSet<usize>,
 }
 
@@ -45,15 +45,13 @@ impl Leaps {
         !is_in_doubt
     }
 
-    /// This leader's proposal fits a reading that is in doubt. Tells whether that ends the doubt, which takes more leaders
-    /// than can lie. The log may be unable to move without this replica, and so to agree with its clock.
-    pub fn is_seconded(&mut self, now_ms: u64, at: Instant, leader: usize, max_faulty: usize) -> bool {
-        self.seconders.insert(leader);
-        let is_seconded = self.seconders.len() > max_faulty;
-        if is_seconded {
+    /// This replica believes a time that fits our reading. More of those than can lie end a doubt. The log may be unable to move
+    /// without us, and so to agree with our clock.
+    pub fn seconded(&mut self, now_ms: u64, at: Instant, place: usize, max_faulty: usize) {
+        self.seconders.extend(self.is_in_doubt.then_some(place));
+        if self.seconders.len() > max_faulty {
             *self = Self { agreed: Some((now_ms, at)), ..Self::default() };
         }
-        is_seconded
     }
 }
 
@@ -83,16 +81,19 @@ mod tests {
     }
 
     #[test]
-    fn more_leaders_than_can_lie_end_one_doubt() {
+    fn more_replicas_than_can_lie_end_one_doubt() {
         let (at, mut leaps) = (Instant::now(), Leaps::default());
-        for leader in [1, 1, 2] {
+        let is_seconded = |leaps: &mut Leaps, place| {
+            leaps.seconded(2 * DAY_MS, at, place, 1);
+            leaps.believes(2 * DAY_MS, at, DAY_MS)
+        };
+        for place in [1, 1, 2] {
             assert!(leaps.believes(DAY_MS, at, DAY_MS));
             assert!(!leaps.believes(2 * DAY_MS, at, DAY_MS));
-            assert!(!leaps.is_seconded(2 * DAY_MS, at, leader, 1), "an earlier doubt's leader counts");
+            assert!(!is_seconded(&mut leaps, place), "an earlier doubt's seconder counts");
         }
-        assert!(!leaps.is_seconded(2 * DAY_MS, at, 2, 1), "one liar counts twice");
-        assert!(leaps.is_seconded(2 * DAY_MS, at, 1, 1));
-        assert!(leaps.believes(2 * DAY_MS, at, DAY_MS));
+        assert!(!is_seconded(&mut leaps, 2), "one liar counts twice");
+        assert!(is_seconded(&mut leaps, 1));
         assert!(!leaps.believes(3 * DAY_MS, at, DAY_MS));
     }
 }

@@ -1,7 +1,7 @@
 //! Which peers the engine has no link to.
 //!
 //! Any one peer passes certificates on, so a replica with a single link still sees the log grow. But only its leader sends a
-//! proposal, so a replica cannot vote for the blocks of one that it has no link to. Operators must learn of that before
+//! proposal, so a replica cannot vote while it has no link to that one. Operators must learn of that before
 //! the log needs its vote.
 
 use std::{convert::Infallible, time::Duration};
@@ -26,9 +26,9 @@ pub(super) async fn watch(mut sender: impl LimitedSender<PublicKey = PublicKey>,
         let linked = sender.check(Recipients::All).map(|all| all.recipients()).unwrap_or_default();
         for (peer, looks) in &mut missed {
             let is_linked = linked.iter().any(|key| key.as_ref() == peer.key);
-            // A peer that starts goes by a log that grows, and one that is gone loses its turns only as views pass.
+            // A peer that starts goes by a log that grows.
             if is_linked != (*looks == 0) {
-                crate::lock(&node.rest).wake();
+                *crate::lock(&node.woken_at) = Some(node.timer.now());
             }
             *looks = if is_linked { 0 } else { looks.saturating_add(1) };
         }

@@ -10,8 +10,8 @@ use service::disk;
 
 use super::node::Node;
 
-/// The partition with the engine's [journal](super::journal).
-pub(super) const VOTES: &str = "votes";
+/// The partition with the [journal](super::journal).
+pub(super) const JOURNAL: &str = "journal";
 
 /// The name under which the engine stores something of this volume.
 pub(super) fn partition(node: &Node, name: &str) -> String {
@@ -20,7 +20,7 @@ pub(super) fn partition(node: &Node, name: &str) -> String {
 
 /// Whether an engine has ever voted in this volume from this data folder.
 pub(super) fn has_votes(data_dir: &Path, number: u64) -> io::Result<bool> {
-    data_dir.join("engine").join(format!("{number}-{VOTES}")).try_exists()
+    data_dir.join("engine").join(format!("{number}-{JOURNAL}")).try_exists()
 }
 
 /// What a failure leaves behind goes with the next volume.

@@ -8,9 +8,9 @@ use std::{
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Message, Receiver};
-use commonware_runtime::IoBuf;
 use tokio::time::Instant;
 
+use super::timer::Timer;
 use crate::lock;
 
 #[derive(Debug, Default)]
@@ -19,17 +19,24 @@ pub(super) struct Peer {
 }
 
 /// Links are authenticated, so only the cluster's replicas get in here.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Peers(Arc<Mutex<BTreeMap<PublicKey, Peer>>>);
+#[derive(Clone, Debug)]
+pub(super) struct Peers {
+    peers: Arc<Mutex<BTreeMap<PublicKey, Peer>>>,
+    pub timer: Arc<dyn Timer>,
+}
 
 impl Peers {
-    pub fn with<T>(&self, peer: &PublicKey, act: impl FnOnce(&mut Peer) -> T) -> T {
-        act(lock(&self.0).entry(peer.clone()).or_default())
+    pub fn new(timer: Arc<dyn Timer>) -> Self {
+        Self { peers: Arc::default(), timer }
     }
 
-    /// Notes who sends on this channel, and shows each message to `read`.
-    pub fn listen<R>(&self, receiver: R, read: fn(&mut Peer, &IoBuf)) -> Listener<R> {
-        Listener { receiver, peers: self.clone(), read }
+    pub fn with<T>(&self, peer: &PublicKey, act: impl FnOnce(&mut Peer) -> T) -> T {
+        act(lock(&self.peers).entry(peer.clone()).or_default())
+    }
+
+    /// Notes who sends on this channel.
+    pub fn listen<R>(&self, receiver: R) -> Listener<R> {
+        Listener { receiver, peers: self.clone() }
     }
 }
 
@@ -37,7 +44,6 @@ impl Peers {
 pub(super) struct Listener<R> {
     receiver: R,
     peers: Peers,
-    read: fn(&mut Peer, &IoBuf),
 }
 
 impl<R: Receiver<PublicKey = PublicKey>> Receiver for Listener<R> {
@@ -46,10 +52,7 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Listener<R> {
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
         let (sender, bytes) = self.receiver.recv().await?;
-        self.peers.with(&sender, |peer| {
-            peer.heard_at = Some(Instant::now());
-            (self.read)(peer, &bytes);
-        });
+        self.peers.with(&sender, |peer| peer.heard_at = Some(self.peers.timer.now()));
         Ok((sender, bytes))
     }
 

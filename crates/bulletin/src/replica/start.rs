@@ -113,7 +113,7 @@ async fn outwait_lost_votes(node: &Node, has_voted: bool) {
 pub(super) async fn announce_the_log(node: &Node, mut certificates: impl Sender) -> Infallible {
     loop {
         let newest = node.log.certified().and_then(|record| node.verifier.parse(&record.certificate?));
-        sleep(Duration::from_millis(node.config.timing().view_timeout_ms)).await;
+        node.timer.sleep(Duration::from_millis(node.config.timing().view_timeout_ms)).await;
         if let Some(newest) = newest.filter(|it| node.left_view.load(Ordering::Acquire) < it.view().get()) {
             certificates.send(Recipients::All, Certificate::Finalization(newest).encode(), true);
         }

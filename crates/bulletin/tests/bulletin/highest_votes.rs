@@ -11,7 +11,7 @@ use crate::{
     testnet::{Testnet, relay},
 };
 
-const LEADER_OF_VIEW_1: usize = 1;
+const LEADER_OF_VIEW_1: usize = 0;
 
 /// A replica that shows this head, and hands out no block.
 async fn show(
@@ -33,9 +33,9 @@ async fn show(
 async fn a_wiped_replica_does_not_name_its_own_proposal_in_a_view_that_is_over() {
     let mut net = Testnet::new(4);
     let (namespace, keys) = (net.cluster.namespace, [0, 1, 2, 3].map(|index| net.setups[index].key));
-    for index in [0, 2, 3] {
+    for index in [1, 2, 3] {
         let head = match index {
-            0 => frames::certified_head(2, 0, &namespace, keys),
+            1 => frames::certified_head(2, 0, &namespace, keys),
             _ => [&[HEAD, 0][..], &[0; 64]].concat(),
         };
         let answer = move |client| show(client, namespace, keys[index], head.clone());

@@ -234,7 +234,7 @@ async fn a_replica_with_a_damaged_file_recovers_or_names_its_folder() {
     let mut net = Testnet::new(1);
     drop(start(&mut net).await);
     net.kill(0);
-    for file in fs::read_dir(net.data_dir(0).join("engine/0-marshal-application-metadata")).unwrap() {
+    for file in fs::read_dir(net.data_dir(0).join("engine/0-journal")).unwrap() {
         let path = file.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
         bytes[0] ^= 1;

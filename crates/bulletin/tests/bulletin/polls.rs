@@ -276,12 +276,12 @@ async fn reads_go_on_between_blocks_that_are_twenty_seconds_apart() {
     .await;
 }
 
-/// Replica 1 leads every other view, and each of its blocks comes a little too early for replica 0, whose vote it needs.
+/// Replica 0 leads, and each of its blocks comes a little too early for replica 1, whose vote it needs.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_proposal_that_is_early_for_a_voters_clock_gets_its_vote_once_it_is_not() {
     let mut net = Testnet::new(2);
     let skew_ms = Preset::default().timing().max_clock_skew_ms;
-    net.setups[1].clock_skew_ms = skew_ms as i64 + 100;
+    net.setups[0].clock_skew_ms = skew_ms as i64 + 100;
     net.start_all();
     let is_led_by_the_fast_clock = async {
         for height in 1.. {

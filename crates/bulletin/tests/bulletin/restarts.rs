@@ -277,12 +277,6 @@ async fn old_disks_go_on_from_blocks_that_only_the_last_replicas_engine_holds() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn old_disks_go_on_from_blocks_that_only_the_last_replicas_journal_proves() {
-    let store = ["engine/0-blocks", "engine/0-certificates", "engine/0-marshal-application"];
-    only_the_last_replica_keeps_its_disk(&[&["log"], &store[..]].concat()).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn beside_a_dead_replica_another_can_be_wiped_with_all_the_members() {
     let (mut net, mut members, gateway) = found_with_members(Testnet::new(4)).await;
     net.kill(0);
@@ -397,14 +391,14 @@ async fn the_last_block_outlives_two_old_disks_and_a_crash_of_its_third_voter() 
 
 /// Replica 0 has the two other votes to finalize a block, and its disk hangs before it has sent its own. It completes the
 /// certificate only after the two have come back with old disks, and gone on without that block.
-async fn a_late_vote_undoes_nothing(hangs_at_bytes: usize) {
+async fn a_late_vote_undoes_nothing(syncs_after_a_block: usize) {
     let (mut net, route) = (Testnet::new(4).on_faulty_hosts(), relay::Route::new(0));
     net.route_peers_of(0, &route);
     (1..4).for_each(|other| route.divert(&mut net.setups[0].cluster.replicas[other].client_address));
     let (mut net, members, gateway) = found_with_members(net).await;
     net.kill(3);
     let before = members.confirm_an_entry(&gateway, &net.cluster).await;
-    net.hang_disk(0, hangs_at_bytes);
+    net.hang_disk(0, syncs_after_a_block);
     until("the disk to hang", || net.disk_has_hung(0)).await;
     sleep(Duration::from_millis(500)).await;
     route.cut(true);
@@ -422,15 +416,15 @@ async fn a_late_vote_undoes_nothing(hangs_at_bytes: usize) {
     assert_the_others_go_on_from(&theirs, &net.cluster, &members).await;
 }
 
-/// With four replicas, a view's file has about 113 bytes with the first vote, 350 with the notarization, and 455 with the second.
+/// A block is synced with the first vote, the notarization with the second, and then the certificate.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_that_hangs_under_a_notarization_undoes_nothing() {
-    a_late_vote_undoes_nothing(350).await;
+async fn a_disk_that_hangs_under_a_vote_to_finalize_undoes_nothing() {
+    a_late_vote_undoes_nothing(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_disk_that_hangs_under_a_vote_to_finalize_undoes_nothing() {
-    a_late_vote_undoes_nothing(455).await;
+async fn a_disk_that_hangs_under_a_certificate_undoes_nothing() {
+    a_late_vote_undoes_nothing(2).await;
 }
 
 /// A lying member names a block that it never hands over. While it is needed for a quorum, that block may be confirmed.

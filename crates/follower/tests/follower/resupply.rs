@@ -89,9 +89,9 @@ async fn a_restarted_signer_keeps_the_replicas_from_replacing_what_it_has_signed
     patiently(block_at(cluster, later.state.position().0 + 5)).await.unwrap();
 }
 
-/// The engine stores a block and its certificate in two files, and a power cut can come between the two writes on every replica.
+/// The journal has a block before its certificate, and may end anywhere.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets_them_from_a_signer() {
+async fn a_replica_that_has_lost_the_end_of_its_journal_gets_the_blocks_from_a_signer() {
     let site = Site::new();
     let running = site.start_replica();
     site.record("signer", Position(3)).await;
@@ -101,11 +101,9 @@ async fn a_replica_that_has_kept_its_last_blocks_without_their_certificates_gets
 
     let folder = site.path("b1/bulletin");
     let last = Position(fs::metadata(folder.join("log/index")).unwrap().len() / 8);
-    for lost in
-        ["certificates-keys", "certificates-values", "certificates-metadata", "marshal-application-metadata"]
-    {
-        fs::remove_dir_all(folder.join(format!("engine/0-{lost}"))).unwrap();
-    }
+    let journal = fs::read_dir(folder.join("engine/0-journal")).unwrap().next().unwrap().unwrap();
+    let half = journal.metadata().unwrap().len() / 2;
+    fs::File::options().write(true).open(journal.path()).unwrap().set_len(half).unwrap();
     for unwritten in ["log/blocks", "log/index"] {
         fs::remove_file(folder.join(unwritten)).unwrap();
     }

@@ -1,7 +1,7 @@
 //! The replicas' health, and whose they are.
 //!
 //! A proposal reaches only those that have a link to its leader. So the log is sure to grow while n - f voting replicas all have
-//! links to one another, since one of any n - f is a leader. Margins count the largest such group.
+//! links to one another, since one of any n - f may lead. Margins count the largest such group.
 
 use std::{collections::BTreeSet, net::IpAddr};
 

@@ -29,18 +29,32 @@ int getaddrinfo(const char *name, const char *port, const struct addrinfo *hints
     return real(name, port, hints, found);
 }
 
-// While $HANG_FILE exists, a write to the engine's votes hangs, and $HANG_FILE.begun says so. It is the one after which its file
-// has as many bytes that are not 0 as $HANG_FILE has bytes, give or take 50. If $HANG_FILE is empty, it is the write of a proposed
-// block that hangs.
+// The greatest height of a block near the end of this file of the journal. Its item starts with a 3, its height and its time.
+static long last_height(int file) {
+    unsigned char bytes[16384];
+    struct stat status;
+    long height = 0;
+    fstat(file, &status);
+    ssize_t length = pread(file, bytes, sizeof bytes, status.st_size > sizeof bytes ? status.st_size - sizeof bytes : 0);
+    for (unsigned char *at = bytes; at + 12 <= bytes + length; at++) {
+        int is_block = !memcmp(at, "\3\0\0\0\0\0\0", 7) && !memcmp(at + 9, "\0\0\1", 3);
+        if (is_block && (at[7] << 8 | at[8]) > height) height = at[7] << 8 | at[8];
+    }
+    return height;
+}
+
+// While $HANG_FILE exists, a sync of the journal hangs, and $HANG_FILE.begun says so. It is as many syncs after that of a new block
+// as $HANG_FILE has bytes.
 static void hang_if_due(int file) {
-    char link[64], path[4096] = "", bytes[16384];
+    static long highest, syncs_since;
+    char link[64], path[4096] = "";
     struct stat wanted;
-    if (stat(getenv("HANG_FILE"), &wanted) != 0) return;
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, wanted.st_size ? "-votes/" : "-verified-")) return;
-    ssize_t length = pread(file, bytes, sizeof bytes, 0), used = 0;
-    while (length > 0) used += bytes[--length] != 0;
-    if (wanted.st_size ? labs(used - wanted.st_size) > 50 : used < 40) return;
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "-journal/")) return;
+    long height = last_height(file);
+    syncs_since = height > highest ? 0 : syncs_since + 1;
+    if (height > highest) highest = height;
+    if (!highest || stat(getenv("HANG_FILE"), &wanted) != 0 || syncs_since != wanted.st_size) return;
     snprintf(path, sizeof path, "%s.begun", getenv("HANG_FILE"));
     close(creat(path, 0600));
     while (access(getenv("HANG_FILE"), F_OK) == 0) usleep(10000);

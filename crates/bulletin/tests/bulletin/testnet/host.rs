@@ -27,14 +27,9 @@ impl Testnet {
         fs::File::create(self.clock_file(index)).unwrap().set_len(ahead_s).unwrap();
     }
 
-    /// Makes this replica's disk hang when the votes of a view next reach about this size, until [`Self::mend_disk`].
-    pub fn hang_disk(&self, index: usize, at_bytes: usize) {
-        service::write_atomically(self.hang_file(index), vec![0; at_bytes]).unwrap();
-    }
-
-    /// The same, when it next stores a proposed block.
-    pub fn hang_disk_at_a_block(&self, index: usize) {
-        self.hang_disk(index, 0);
+    /// Makes this replica's disk hang so many syncs after it next stores a block, until [`Self::mend_disk`].
+    pub fn hang_disk(&self, index: usize, syncs: usize) {
+        service::write_atomically(self.hang_file(index), vec![0; syncs]).unwrap();
     }
 
     pub fn disk_has_hung(&self, index: usize) -> bool {

@@ -1,0 +1,265 @@
+//! What runs beside the engine: beats, demands, the trade in blocks, and the way of final ones into the log.
+
+use std::{collections::HashSet, convert::Infallible, time::Duration};
+
+use commonware_codec::Encode;
+use commonware_consensus::{Viewable, simplex::types::Vote};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver, Recipients, Sender};
+use tokio::time::Instant;
+
+use super::{
+    ReplicaError,
+    bodies::Body,
+    consensus::Consensus,
+    demands::Demander,
+    inventory::SMALL_BYTES,
+    lookout::Situation,
+    messages::{AboutBlock, Beat, Mood, News, Prefix, prefix},
+    rota::{VIEWS_AHEAD, leader_of, term_of},
+};
+use crate::{Hash, lock};
+
+/// So that a beat stays small. That is 250,000 a second.
+const MAX_HOLDS: usize = 4_096;
+/// A replica that the others find late for this long says that it is not live, so that its readers leave.
+const LIMPS_AFTER: Duration = Duration::from_millis(150);
+
+pub(super) struct Liaison<'a, S> {
+    consensus: &'a Consensus,
+    beats: S,
+    votes: S,
+    demander: Demander,
+    /// Demanded entries that we have yet to say that we hold.
+    untold: Vec<Prefix>,
+    /// A bit for each peer that may have missed what we have said that we hold.
+    uninformed: u32,
+    situation: Situation,
+    beat_at: Instant,
+    /// The last term whose end we have told the operator of.
+    told_term: u64,
+    /// When the others last found us on time.
+    sound_at: Instant,
+}
+
+impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
+    pub fn new(consensus: &'a Consensus, beats: S, votes: S) -> Self {
+        let (now, untold) = (consensus.now(), Vec::new());
+        let situation = Situation { term: 0, mood: Mood::Working, rest: Duration::ZERO, demanded_at: None };
+        let demander = Demander::new(&consensus.node.cluster, now);
+        Self {
+            consensus,
+            beats,
+            votes,
+            demander,
+            untold,
+            uninformed: 0,
+            situation,
+            beat_at: now,
+            told_term: 0,
+            sound_at: now,
+        }
+    }
+
+    pub async fn keep(
+        mut self,
+        mut beats: impl Receiver<PublicKey = PublicKey>,
+    ) -> Result<Infallible, ReplicaError> {
+        let Consensus { node, rota, finalized, lookout, .. } = self.consensus;
+        let mut terms = rota.term.subscribe();
+        loop {
+            self.consensus.deliver()?;
+            self.look();
+            let (next_beat_at, is_resting) =
+                (lock(lookout).next_beat_at(), self.situation.mood == Mood::Resting);
+            tokio::select! {
+                biased;
+                () = finalized.notified() => {}
+                _ = terms.changed() => {}
+                beat = beats.recv() => {
+                    let (peer, bytes) = beat.map_err(|_| ReplicaError::EngineStopped)?;
+                    if let (Some(place), Ok(news)) = (place_of(self.consensus, &peer), News::decode(bytes.into())) {
+                        self.take(place, &news);
+                    }
+                }
+                () = node.arrived.notified(), if is_resting => {}
+                () = node.timer.sleep_until(next_beat_at) => {}
+            }
+        }
+    }
+
+    fn take(&mut self, place: usize, news: &News) {
+        let (Consensus { node, demands, inventory, lookout, leaps, offered, .. }, now) =
+            (self.consensus, self.consensus.now());
+        lock(inventory).heard(place, &news.holds);
+        if lock(lookout).heard(place, news.beat, now) {
+            self.repeat(place);
+        }
+        for piece in &news.pieces {
+            if let Some(hash) = lock(demands).heard(place, piece, now) {
+                self.untold.extend((self.untold.len() < MAX_HOLDS).then(|| prefix(&hash)));
+                offered.notify_waiters();
+            }
+        }
+        let now_ms = node.now_ms();
+        if news.time_ms.abs_diff(now_ms) <= 2 * node.config.timing().max_clock_skew_ms {
+            lock(leaps).seconded(now_ms, now, place, node.cluster.max_faulty());
+        }
+    }
+
+    /// Or one lost vote would stop the log until its term is given up.
+    fn repeat(&mut self, place: usize) {
+        let Consensus { me, keys, rota, votes, .. } = self.consensus;
+        self.uninformed |= 1 << place;
+        let votes = lock(votes).clone();
+        for vote in votes {
+            if let Vote::Notarize(it) = &vote
+                && rota.place(it.view().get()) == *me
+            {
+                self.consensus.send_outline(place, &it.proposal.payload.0);
+            }
+            self.votes.send(Recipients::One(keys[place].clone()), vote.encode(), true);
+        }
+    }
+
+    /// If our log lags, what we hold may long be final. If we are cut off, what we send is lost.
+    fn may_demand(&self) -> bool {
+        let lookout = lock(&self.consensus.lookout);
+        !lookout.is_excused() && lookout.final_view() <= self.consensus.node.logged_view() + VIEWS_AHEAD
+    }
+
+    fn look(&mut self) {
+        let (Consensus { node, rota, lookout, .. }, now) = (self.consensus, self.consensus.now());
+        let (term, rest) = (*rota.term.borrow(), node.admission.rest());
+        let (demanded_at, has_work) = {
+            let pool = lock(&node.pool);
+            (self.demander.owed_from(&pool), pool.wants_block(&HashSet::new()))
+        };
+        let mood = match rest {
+            None => Mood::Restless,
+            Some(_) if has_work || node.is_awake() => Mood::Working,
+            Some(_) => Mood::Resting,
+        };
+        let name = |term| &node.cluster.replicas[leader_of(term, node.cluster.max_faulty())].name;
+        if term != self.situation.term {
+            tracing::info!(term, leader = name(term), "a term begins");
+            metrics::gauge!("bulletin_term").set(term as f64);
+        }
+        self.situation = Situation { term, mood, rest: rest.unwrap_or_default(), demanded_at };
+        let verdict = lock(lookout).look(self.situation, now);
+        let given_up = verdict.map_or(0, |_| term);
+        rota.given_up.send_if_modified(|it| std::mem::replace(it, given_up) != given_up);
+        if let Some(cause) = verdict.filter(|_| self.told_term < term) {
+            self.told_term = term;
+            tracing::info!(term, leader = name(term), ?cause, "giving the term up");
+        }
+        let beats = lock(lookout).beats(now);
+        if let Some(beats) = beats {
+            self.beat(beats, now);
+        }
+    }
+
+    fn beat(&mut self, beats: Vec<(usize, Beat)>, now: Instant) {
+        let consensus @ Consensus { node, keys, journal, bodies, lookout, .. } = self.consensus;
+        let (limits, peers) = {
+            let lookout = lock(lookout);
+            metrics::gauge!("bulletin_timeout_stretch").set(lookout.stretch());
+            ((lookout.echo_limit(), lookout.block_limit()), lookout.nearest(now))
+        };
+        if !lock(lookout).is_opposed(consensus.me, now) {
+            self.sound_at = now;
+        } else if now - self.sound_at > LIMPS_AFTER {
+            lock(&node.status.pulse).limp();
+        }
+        let since = now - std::mem::replace(&mut self.beat_at, now);
+        let last_at = lock(&consensus.last_block).as_ref().map(|(at, ..)| *at);
+        if last_at.is_some_and(|at| now < at + self.situation.rest) {
+            lock(&node.status.pulse).rest(since);
+        }
+        lock(bodies).forget_the_old(node.log.height());
+        let wanted = lock(bodies).wanted();
+        wanted.iter().for_each(|hash| drop(consensus.body(hash)));
+        for (place, request) in consensus.with_entries(|bodies, find| bodies.requests(&peers, &find, now)) {
+            metrics::counter!("bulletin_fetches_total").increment(1);
+            (consensus.send)(place, request.encode(), true);
+        }
+        if !journal.has_room() {
+            return;
+        }
+
+        if !self.may_demand() {
+            self.demander = Demander::new(&node.cluster, now);
+        }
+        let (pieces, mut holds) = {
+            let mut pool = lock(&node.pool);
+            lock(&consensus.demands).forget_the_met(&pool);
+            // Entries that cause no block wait for one that comes anyway.
+            let rest = if pool.wants_block(&HashSet::new()) { Duration::ZERO } else { self.situation.rest };
+            self.demander.watch(&mut pool, || proposed(consensus), (limits.0 + rest, limits.1), now);
+            let (pieces, sent) = self.demander.pieces(&pool, node.log.height(), now);
+            (pieces, sent.iter().map(prefix).chain(pool.take_untold(MAX_HOLDS)).collect::<Vec<_>>())
+        };
+        holds.append(&mut self.untold);
+        let time_ms = consensus.believed_time_ms(node.log.certified().map_or(0, |it| it.header.timestamp_ms));
+        // They wait for the disk as votes do, so a replica whose disk is slow is late.
+        for (place, beat) in beats {
+            let mut news =
+                News { beat, time_ms: time_ms.unwrap_or(0), holds: holds.clone(), pieces: pieces.clone() };
+            if self.uninformed >> place & 1 == 1 {
+                news.holds.extend(lock(&node.pool).longer_than(SMALL_BYTES).take(MAX_HOLDS));
+            }
+            self.beats.send(Recipients::One(keys[place].clone()), news.encode(), true);
+        }
+        self.uninformed = 0;
+        journal.sync();
+    }
+}
+
+fn place_of(consensus: &Consensus, peer: &PublicKey) -> Option<usize> {
+    consensus.keys.iter().position(|key| key == peer).filter(|place| *place != consensus.me)
+}
+
+/// The entries that this term's leader has proposed, and that are not final yet.
+fn proposed(consensus: &Consensus) -> HashSet<Hash> {
+    let last = lock(&consensus.last_block).clone();
+    let last = last.filter(|(_, view, _)| term_of(*view) == *consensus.rota.term.borrow());
+    let entries = last.and_then(|(.., last)| {
+        lock(&consensus.bodies).entries_up_to(last.hash, last.block.height, consensus.node.log.height()).ok()
+    });
+    entries.unwrap_or_default()
+}
+
+/// Takes outlines, and answers those who want a block, until the channel closes.
+pub(super) async fn trade_blocks(consensus: &Consensus, mut blocks: impl Receiver<PublicKey = PublicKey>) {
+    let Consensus { node, bodies, .. } = consensus;
+    // Each peer may fetch at twice the log's rate. This is how far it has spent that.
+    let mut spent_until = vec![consensus.now(); consensus.keys.len()];
+    while let Ok((peer, bytes)) = blocks.recv().await {
+        let (Some(place), now) = (place_of(consensus, &peer), consensus.now()) else { continue };
+        match AboutBlock::decode(bytes.into()) {
+            Ok(AboutBlock::Outline(outline)) => {
+                let hash = outline.hash;
+                lock(bodies).offered(place, outline, now);
+                if lock(bodies).wanted().contains(&hash) && consensus.body(&hash).is_some() {
+                    consensus.finalized.notify_one();
+                }
+                consensus.offered.notify_waiters();
+            }
+            Ok(AboutBlock::Want { hash, places })
+                if spent_until[place] <= now + node.cluster.time_for_largest_block() =>
+            {
+                let logged =
+                    || node.log.certified().filter(|it| it.hash == hash).map(|it| Body::new(it.block));
+                let known = lock(bodies).get(&hash);
+                if let Some(body) = known.or_else(logged) {
+                    let answer = body
+                        .outline(|at, _, _| places.is_empty() || places.binary_search(&(at as u32)).is_ok());
+                    let time = Duration::from_secs(answer.len() as u64) / node.cluster.bytes_per_s.get() / 2;
+                    spent_until[place] = spent_until[place].max(now) + time;
+                    (consensus.send)(place, answer, false);
+                }
+            }
+            Ok(AboutBlock::Want { .. }) | Err(_) => {}
+        }
+    }
+}

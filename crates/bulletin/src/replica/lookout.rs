@@ -1,0 +1,382 @@
+//! When a replica gives up the leader's term. No I/O, and no clock. Safety rests on none of it.
+//!
+//! **One measure: for how long has the leader owed us something?** It owes an echo of our last beat, the next final block, and
+//! the entries that we have [demanded](super::demands). A dead, deaf, slow or flapping leader is late with the first, and a liar
+//! with the others. Time counts only while a quorum's echoes are on time, since else the fault may be ours, and no other leader
+//! would do better.
+//!
+//! **One rule: we only *object* to a late leader, and give its term up once `f + 1` do.** A vote to give up cannot be taken
+//! back, and costs the leader our votes. An objection can, so one voter's hiccup costs nothing more than its length.
+//!
+//! The others make way for the first replica in the list once that has long been without fault.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{
+    Timing,
+    messages::{Beat, Mood},
+    rota::{leader_of, term_of},
+};
+
+pub(super) const BEAT_EVERY: Duration = Duration::from_millis(15);
+/// While all replicas rest, nobody's echoes are judged.
+const RESTING_BEAT_EVERY: Duration = Duration::from_millis(250);
+/// Work comes in runs, so beats stay quick for this long after the last.
+const REST_AFTER: Duration = Duration::from_secs(1);
+/// An echo may be this much later than the quickest, or twice the longest recent pause. Less would hardly shorten a change of leader.
+const LEAST_PATIENCE: Duration = Duration::from_millis(75);
+/// What is known of a link fades by one part in this many of the time that passes.
+const FADE: u32 = 64;
+/// A block may take this many round trips to a quorum, if that is more than a view's timeout.
+const ROUND_TRIPS: u32 = 3;
+/// After this many times that, a replica gives up alone. Its engine then repeats what the others may have missed.
+const ALONE_AFTER: u32 = 4;
+/// Timeouts double whenever every leader has been overdue, this many times at most.
+const MAX_DOUBLINGS: usize = 5;
+/// Half of them is tried after this many final blocks.
+const RECOVERY_BLOCKS: u32 = 32;
+/// A lost disk may have proposed in this many terms after that of the newest certificate, and a second proposal would get the
+/// replica banned.
+const SILENT_TERMS: u64 = 2;
+/// For how long the first replica must be without fault to get its place back, if it has never failed as a leader.
+const NEWCOMERS_PROBATION: Duration = Duration::from_secs(2);
+/// The same after its first failure. Each further one doubles that, until it has been without fault for twice the longest.
+const FIRST_PROBATION: Duration = Duration::from_secs(60);
+const LONGEST_PROBATION: Duration = Duration::from_secs(3_600);
+
+#[derive(Clone)]
+struct Peer {
+    beat: Beat,
+    /// When we sent the newest beat that it has echoed, and when that echo came.
+    echoed: Option<(Instant, Instant)>,
+    /// About the quickest recent round trip, and the longest recent pause between its echoes.
+    round_trip: Option<Duration>,
+    pause: Duration,
+}
+
+impl Peer {
+    /// How old its newest echo may be.
+    fn allowance(&self) -> Option<Duration> {
+        Some(self.round_trip? + LEAST_PATIENCE.max(2 * self.pause))
+    }
+
+    fn lag(&self, since: Instant, now: Instant) -> Duration {
+        now - self.echoed.map_or(since, |(sent_at, _)| sent_at.max(since))
+    }
+}
+
+/// What the rest of the replica knows.
+#[derive(Clone, Copy)]
+pub(super) struct Situation {
+    pub term: u64,
+    pub mood: Mood,
+    /// How long the application can go without a block.
+    pub rest: Duration,
+    /// Since when the leader has owed the oldest of our demands.
+    pub demanded_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// The leader makes way, or may have proposed in this term before it lost its disk.
+    Declined,
+    /// More than `f` object to it.
+    Opposed,
+    /// Too many have given up already.
+    Hopeless,
+    /// The log has long stood still.
+    Standstill,
+}
+
+/// Replicas go by their places in the cluster.
+pub(super) struct Lookout {
+    me: usize,
+    max_faulty: usize,
+    timing: Timing,
+    /// When our beats' clock showed this. It starts at the system's time, so that no echo of an earlier run fits.
+    origin: (Instant, u64),
+    /// Our own place has what we tell the others.
+    peers: Vec<Peer>,
+    looked_at: Instant,
+    beat_at: Instant,
+    worked_at: Instant,
+    rested_at: Instant,
+    /// The last time at which no quorum was on time.
+    excused_at: Instant,
+    term: u64,
+    term_began: Instant,
+    final_view: u64,
+    grew_at: Instant,
+    /// Until when the application has let the next block wait.
+    block_owed_from: Instant,
+    is_overdue: bool,
+    overdue_terms: usize,
+    final_blocks: u32,
+    /// The first term that we may lead.
+    first_term: u64,
+    /// Since when the first replica has been without fault, and how long that must last before we make way for it.
+    sound_since: Instant,
+    probation: Duration,
+}
+
+impl Lookout {
+    /// `floor` is the view of the certificate that the engine starts from, or 0.
+    pub fn new(me: usize, replicas: usize, timing: Timing, floor: u64, now: Instant, now_ms: u64) -> Self {
+        let peer = Peer { beat: Beat::default(), echoed: None, round_trip: None, pause: Duration::ZERO };
+        Self {
+            me,
+            max_faulty: (replicas - 1) / 3,
+            timing,
+            origin: (now, now_ms),
+            peers: vec![peer; replicas],
+            looked_at: now,
+            beat_at: now,
+            worked_at: now,
+            rested_at: now,
+            excused_at: now,
+            term: term_of(floor + 1),
+            term_began: now,
+            final_view: floor,
+            grew_at: now,
+            block_owed_from: now,
+            is_overdue: false,
+            overdue_terms: 0,
+            final_blocks: 0,
+            sound_since: now,
+            probation: NEWCOMERS_PROBATION,
+            first_term: if floor == 0 { 0 } else { term_of(floor) + SILENT_TERMS + 1 },
+        }
+    }
+
+    /// Says whether this ends a pause, in which our link may have been down.
+    pub fn heard(&mut self, place: usize, beat: Beat, now: Instant) -> bool {
+        let (peer, (origin, origin_ms)) = (&mut self.peers[place], self.origin);
+        peer.beat = beat;
+        if beat.mood != Mood::Resting {
+            self.worked_at = now;
+        }
+        let since = beat.echo_ms.checked_sub(origin_ms).map(Duration::from_millis);
+        let sent_at = since.filter(|it| *it <= now - origin).map(|it| origin + it);
+        let Some(sent_at) = sent_at.filter(|at| peer.echoed.is_none_or(|(last, _)| last < *at)) else {
+            return false;
+        };
+        peer.round_trip = peer.round_trip.into_iter().chain([now - sent_at]).min();
+        let Some((last_sent_at, came_at)) = peer.echoed.replace((sent_at, now)) else { return true };
+        // Patience at most doubles with each pause, so that one outage earns little.
+        if last_sent_at > self.rested_at {
+            peer.pause = peer.pause.max((now - came_at).min(LEAST_PATIENCE.max(2 * peer.pause)));
+        }
+        now - came_at > LEAST_PATIENCE
+    }
+
+    /// Our engine has voted to give this view up.
+    pub fn voted_to_give_up(&mut self, view: u64) {
+        let own = &mut self.peers[self.me].beat;
+        own.given_up = own.given_up.max(view);
+    }
+
+    pub fn finalized(&mut self, view: u64, now: Instant) {
+        if view <= self.final_view {
+            return;
+        }
+        (self.final_view, self.grew_at) = (view, now);
+        self.final_blocks = (self.final_blocks + 1) % RECOVERY_BLOCKS;
+        if self.final_blocks == 0 {
+            self.overdue_terms = self.overdue_terms.saturating_sub(self.max_faulty + 1);
+        }
+        // No later term has begun, so no lost disk has proposed in one.
+        self.first_term = self.first_term.min(term_of(view) + 1);
+    }
+
+    /// Why we give the term up, if for now we do.
+    pub fn look(&mut self, situation: Situation, now: Instant) -> Option<Cause> {
+        self.keep_time(situation, now);
+        let (leader, limit) = (leader_of(self.term, self.max_faulty), self.block_limit());
+        let owed_from = situation.demanded_at.into_iter().fold(self.block_owed_from, Instant::min);
+        self.is_overdue = now - owed_from.max(self.term_began).max(self.excused_at) > limit;
+        let late = (0..self.peers.len()).filter(|place| self.is_late(*place, now));
+        let objections = late.fold(u32::from(self.is_overdue) << leader, |all, place| all | 1 << place);
+        let before = self.peers[self.me].beat;
+        (self.peers[self.me].beat.objections, self.peers[self.me].beat.mood) = (objections, situation.mood);
+        self.peers[self.me].beat.leads_from = if self.makes_way(now) { u64::MAX } else { self.first_term };
+        if self.peers[self.me].beat != before {
+            self.beat_at = now;
+        }
+
+        // If all leaders fail in turn, haste does not help, and terms must not race.
+        let terms = self.term.saturating_sub(term_of(self.final_view));
+        let may_hurry = terms <= self.max_faulty as u64 + 1 + SILENT_TERMS || self.is_overdue;
+        let causes = [
+            (may_hurry && self.peers[leader].beat.leads_from > self.term, Cause::Declined),
+            (may_hurry && self.is_opposed(leader, now), Cause::Opposed),
+            (self.is_hopeless(now), Cause::Hopeless),
+            (now - self.block_owed_from.max(self.term_began) > ALONE_AFTER * limit, Cause::Standstill),
+        ];
+        causes.into_iter().find_map(|(holds, cause)| holds.then_some(cause))
+    }
+
+    fn keep_time(&mut self, situation: Situation, now: Instant) {
+        let faded = (now - std::mem::replace(&mut self.looked_at, now)) / FADE;
+        for peer in &mut self.peers {
+            peer.round_trip = peer.round_trip.map(|it| it + faded);
+            peer.pause = peer.pause.saturating_sub(faded);
+        }
+        if situation.term > self.term {
+            self.end_term(now);
+            (self.term, self.term_began) = (situation.term, now);
+        }
+        if situation.mood != Mood::Resting {
+            self.worked_at = now;
+        }
+        if now - self.worked_at > REST_AFTER {
+            self.rested_at = now;
+        } else {
+            self.beat_at = self.beat_at.min(now + BEAT_EVERY);
+        }
+        self.block_owed_from = self.block_owed_from.max(now.min(self.grew_at + situation.rest));
+        if self.others().filter(|peer| !self.is_on_time(peer, now)).count() > self.max_faulty {
+            self.excused_at = now;
+        }
+    }
+
+    fn end_term(&mut self, now: Instant) {
+        let has_led = term_of(self.final_view) == self.term || self.is_overdue;
+        if leader_of(self.term, self.max_faulty) == 0 {
+            self.sound_since = now;
+            if has_led && self.peers[0].beat.leads_from <= self.term {
+                self.probation = (2 * self.probation).clamp(FIRST_PROBATION, LONGEST_PROBATION);
+            }
+        }
+        if self.is_overdue {
+            self.overdue_terms = (self.overdue_terms + 1).min(MAX_DOUBLINGS * (self.max_faulty + 1));
+            self.final_blocks = 0;
+        }
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().enumerate().filter(|(place, _)| *place != self.me).map(|(_, peer)| peer)
+    }
+
+    fn is_on_time(&self, peer: &Peer, now: Instant) -> bool {
+        peer.allowance().is_some_and(|allowance| peer.lag(self.rested_at, now) <= allowance)
+    }
+
+    /// What is allowed for the echoes of the nearest quorum. Liars can raise it only while they are needed.
+    fn quorums_allowance(&self) -> Duration {
+        let mut all: Vec<_> = self.others().filter(|it| self.is_on_time(it, self.looked_at)).collect();
+        all.sort_by_key(|peer| peer.allowance());
+        all.truncate(self.peers.len() - self.max_faulty - 1);
+        all.last().and_then(|peer| peer.allowance()).unwrap_or_default()
+    }
+
+    /// The most that any leader's echo may take, however slow it has always been.
+    pub fn echo_limit(&self) -> Duration {
+        let set = Duration::from_millis(self.timing.leader_timeout_ms) + LEAST_PATIENCE;
+        set.max(self.quorums_allowance() * 5 / 4)
+    }
+
+    /// The most that a leader may take to make a block final, or an entry that we have demanded.
+    pub fn block_limit(&self) -> Duration {
+        self.block_time() * self.stretch()
+    }
+
+    /// What that is until leaders have failed it.
+    pub fn block_time(&self) -> Duration {
+        Duration::from_millis(self.timing.view_timeout_ms).max(ROUND_TRIPS * self.quorums_allowance())
+    }
+
+    /// What the timeout for a block is multiplied by.
+    pub fn stretch(&self) -> u32 {
+        1 << (self.overdue_terms / (self.max_faulty + 1))
+    }
+
+    fn is_late(&self, place: usize, now: Instant) -> bool {
+        let (peer, since) = (&self.peers[place], self.excused_at.max(self.rested_at));
+        place != self.me
+            && peer.lag(since, now) > peer.allowance().unwrap_or(Duration::MAX).min(self.echo_limit())
+    }
+
+    /// Its word is stale, and it casts no votes.
+    fn is_down(&self, place: usize, limit: Duration, now: Instant) -> bool {
+        place != self.me && self.peers[place].lag(self.rested_at, now) > limit
+    }
+
+    /// Whether more replicas than can lie find this one late.
+    pub fn is_opposed(&self, place: usize, now: Instant) -> bool {
+        let limit = self.block_limit();
+        let objects = |other: &usize| {
+            self.peers[*other].beat.objections >> place & 1 == 1 && !self.is_down(*other, limit, now)
+        };
+        (0..self.peers.len()).filter(objects).count() > self.max_faulty
+    }
+
+    /// Whoever has voted to give up casts no final votes until the others finalize a block. They may be too few.
+    fn is_hopeless(&self, now: Instant) -> bool {
+        let limit = self.block_limit();
+        let (down, up): (Vec<_>, Vec<_>) =
+            (0..self.peers.len()).partition(|it| self.is_down(*it, limit, now));
+        let views = up.iter().map(|place| self.peers[*place].beat.given_up);
+        let given_up = views.filter(|view| *view > self.final_view && term_of(*view) == self.term).count();
+        down.len() <= self.max_faulty && down.len() + given_up > self.max_faulty
+    }
+
+    /// Whether the first replica does not lead, and has passed its probation.
+    fn makes_way(&mut self, now: Instant) -> bool {
+        let first = &self.peers[0];
+        let is_willing = first.beat.leads_from <= self.term + 1;
+        let is_there = first.echoed.is_some_and(|(_, came_at)| now - came_at < REST_AFTER);
+        if !is_willing || !is_there || self.is_late(0, now) || self.is_opposed(0, now) {
+            self.sound_since = now;
+        } else if now - self.sound_since > 2 * LONGEST_PROBATION {
+            self.probation = NEWCOMERS_PROBATION;
+        }
+        leader_of(self.term, self.max_faulty) != 0 && now - self.sound_since > self.probation
+    }
+
+    /// Whether no quorum was on time at the last look.
+    pub fn is_excused(&self) -> bool {
+        self.excused_at == self.looked_at
+    }
+
+    pub fn final_view(&self) -> u64 {
+        self.final_view
+    }
+
+    pub fn may_lead(&self, term: u64) -> bool {
+        term >= self.first_term
+    }
+
+    /// Whether some replica's application wants blocks at the usual pace.
+    pub fn is_anyone_restless(&self, now: Instant) -> bool {
+        let is_restless = |peer: &Peer| peer.beat.mood == Mood::Restless;
+        self.others()
+            .any(|peer| is_restless(peer) && peer.echoed.is_some_and(|(_, at)| now - at < REST_AFTER))
+    }
+
+    /// The peers, those with the freshest echoes first, and how long an answer from each may take.
+    pub fn nearest(&self, now: Instant) -> Vec<(usize, Duration)> {
+        let mut places: Vec<_> = (0..self.peers.len()).filter(|place| *place != self.me).collect();
+        places.sort_by_key(|place| self.peers[*place].lag(self.origin.0, now));
+        let limit = self.echo_limit();
+        places.into_iter().map(|it| (it, self.peers[it].allowance().unwrap_or(limit).min(limit))).collect()
+    }
+
+    pub fn next_beat_at(&self) -> Instant {
+        self.beat_at
+    }
+
+    /// A beat for each peer, if they are due.
+    pub fn beats(&mut self, now: Instant) -> Option<Vec<(usize, Beat)>> {
+        if now < self.beat_at {
+            return None;
+        }
+        self.beat_at = now + if self.rested_at == self.looked_at { RESTING_BEAT_EVERY } else { BEAT_EVERY };
+        let clock_ms = self.origin.1 + (now - self.origin.0).as_millis() as u64;
+        let beat = |(place, peer): (usize, &Peer)| {
+            (place, Beat { clock_ms, echo_ms: peer.beat.clock_ms, ..self.peers[self.me].beat })
+        };
+        Some(self.peers.iter().enumerate().filter(|(place, _)| *place != self.me).map(beat).collect())
+    }
+}

@@ -1,0 +1,212 @@
+//! Who is deposed and who is not, with seven replicas at five providers. Time is virtual, so the limits here are exact.
+
+use std::time::Duration;
+
+use super::{
+    clock::elapsed,
+    figures::{burst, ceremony, lose_provider, steal},
+    net::Lie,
+    world::{Layout, PROVIDERS, THIN_BYTES_PER_S, World, ms, play},
+};
+use crate::{Class, MAX_ENTRY_BYTES, lock};
+
+const THIN: Layout = Layout { budget_bytes_per_s: THIN_BYTES_PER_S, ..PROVIDERS };
+const PAID: Class = Class::Bulk { rank: 0 };
+
+/// Runs on for a while, and gives the longest wait of an entry since then.
+async fn longest_wait(world: &mut World, since: Duration) -> Duration {
+    world.run(ms(2_000)).await;
+    world.drain(ms(20_000)).await;
+    world.waits(since).pop().unwrap()
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let tip = |seed| {
+        play(seed, PROVIDERS, async |world| {
+            world.cut_power(0);
+            steal(world, 100, 1).await;
+            world.tip()
+        })
+    };
+    assert_eq!(tip(1), tip(1));
+    assert_ne!(tip(1), tip(2));
+}
+
+#[test]
+fn a_dead_deaf_mute_or_slow_leader_is_replaced_by_the_next() {
+    let faults: [fn(&mut World); 5] = [
+        |world| lose_provider(world, 0),
+        |world| world.fault(0, |it| it.deaf_until = ms(100_000)),
+        |world| world.fault(0, |it| it.mute_until = ms(100_000)),
+        |world| world.fault(0, |it| it.delay = ms(150)),
+        |world| lock(&world.platters[0]).sync_time = ms(200),
+    ];
+    for (seed, fault) in (0..).zip(faults) {
+        play(seed, PROVIDERS, async |world| {
+            let since = elapsed();
+            fault(world);
+            let wait = longest_wait(world, since).await;
+            assert_eq!(world.leaders(), [0, 1], "fault {seed}");
+            assert!(wait < ms(1_000), "fault {seed} cost {wait:?}");
+        });
+    }
+}
+
+#[test]
+fn a_flapping_leader_stays_out_and_returns_once_it_has_long_been_well() {
+    play(0, Layout { replicas: 4, ..PROVIDERS }, async |world| {
+        world.rate = 1;
+        for _ in 0..4 {
+            world.processor(0).steal(ms(1_000));
+            world.run(ms(20_000)).await;
+        }
+        assert_eq!(world.leaders(), [0, 1]);
+        let since = elapsed();
+        world.run(ms(50_000)).await;
+        assert_eq!(world.leaders(), [0, 1, 0]);
+        assert!(world.longest_gap(since) < ms(600));
+
+        world.processor(0).steal(ms(1_000));
+        world.run(ms(100_000)).await;
+        assert_eq!(world.leaders(), [0, 1, 0, 1], "a second failure costs no more than the first");
+    });
+}
+
+#[test]
+fn one_voters_hiccup_deposes_nobody_although_every_vote_is_needed() {
+    play(0, PROVIDERS, async |world| {
+        lose_provider(world, 1);
+        world.run(ms(1_500)).await;
+        for (voter, time) in [(2, 100), (3, 400), (4, 1_500), (5, 250)] {
+            world.processor(voter).steal(ms(time));
+            world.run(ms(time + 600)).await;
+            world.fault(voter, |it| {
+                (it.deaf_until, it.mute_until) = (elapsed() + ms(time), elapsed() + ms(time))
+            });
+            world.run(ms(time + 600)).await;
+        }
+        world.drain(ms(2_000)).await;
+        assert_eq!(world.terms(), [1]);
+    });
+}
+
+/// What was sent meanwhile is lost.
+#[test]
+fn a_link_that_comes_late_or_comes_back_deposes_nobody() {
+    play(0, PROVIDERS, async |world| {
+        lose_provider(world, 1);
+        world.run(ms(1_500)).await;
+        for voter in [2, 3] {
+            world.fault(voter, |it| it.is_cut_off = true);
+            world.run(ms(700)).await;
+            world.fault(voter, |it| it.is_cut_off = false);
+            world.run(ms(2_000)).await;
+        }
+        world.drain(ms(2_000)).await;
+        assert_eq!(world.terms(), [1]);
+    });
+}
+
+/// They still hold entries that became final meanwhile. Beside a liar's, their objections would do.
+#[test]
+fn replicas_that_come_back_far_behind_depose_nobody() {
+    play(0, PROVIDERS, async |world| {
+        lose_provider(world, 1);
+        world.run(ms(8_000)).await;
+        [1, 6].into_iter().for_each(|place| world.fault(place, |it| it.is_cut_off = false));
+        world.fault(5, |it| it.lie = Some(Lie::Objects));
+        [1, 6].into_iter().for_each(|place| world.fault(place, |it| it.reads_from = elapsed() + ms(3_000)));
+        world.run(ms(4_000)).await;
+        assert_eq!(world.terms(), [1]);
+    });
+}
+
+#[test]
+fn saboteurs_and_a_hiccup_depose_nobody() {
+    play(0, PROVIDERS, async |world| {
+        [1, 5].into_iter().for_each(|liar| world.fault(liar, |it| it.lie = Some(Lie::Sabotages)));
+        ceremony(world);
+        for voter in [2, 3, 4, 6] {
+            world.processor(voter).steal(ms(300));
+            world.run(ms(1_000)).await;
+        }
+        world.drain(ms(2_000)).await;
+        assert_eq!(world.terms(), [1]);
+    });
+}
+
+#[test]
+fn bulk_on_thin_links_delays_no_small_entry_and_makes_no_large_message() {
+    play(0, THIN, async |world| {
+        lock(&world.net).bytes_per_s = 20_000_000 / 8;
+        let since = elapsed();
+        ceremony(world);
+        world.write(3, MAX_ENTRY_BYTES, Class::Control, 0..7);
+        let wait = longest_wait(world, since).await;
+        assert!(wait < ms(350), "{wait:?}");
+        assert!(lock(&world.net).largest_message_bytes < 16 << 10);
+        assert_eq!(world.terms(), [1]);
+    });
+}
+
+#[test]
+fn no_leader_keeps_an_entry_out_for_three_seconds() {
+    for (lie, liars, leaders) in
+        [(Lie::Censors, 2, &[0, 1, 2][..]), (Lie::Withholds, 2, &[0, 2]), (Lie::Dawdles, 1, &[0])]
+    {
+        play(0, THIN, async |world| {
+            let since = elapsed();
+            (0..liars).for_each(|liar| world.fault(liar, |it| it.lie = Some(lie)));
+            world.rate = 50;
+            let wait = longest_wait(world, since).await;
+            assert!(wait < ms(3_000), "{lie:?}: {wait:?}");
+            assert_eq!(world.leaders(), leaders, "{lie:?}");
+        });
+    }
+}
+
+/// It keeps its place, since no voter can tell its junk from overload. The honest load is within one replica's share.
+#[test]
+fn a_leader_that_fills_the_log_with_junk_and_meets_demands_delays_no_entry_by_two_seconds() {
+    play(0, THIN, async |world| {
+        let since = elapsed();
+        world.fault(0, |it| it.lie = Some(Lie::Dawdles));
+        for _ in 0..6 {
+            (0..400).for_each(|_| world.write(0, 2_000, PAID, [0]));
+            world.run(ms(1_000)).await;
+        }
+        assert!(world.unwitnessed() > 500, "the junk has not filled the log");
+        let wait = longest_wait(world, since).await;
+        assert!(wait < ms(2_000), "{wait:?}");
+    });
+}
+
+/// The saboteurs object all the time, so one honest voter's objection would do.
+#[test]
+fn neither_outsiders_nor_overload_depose_an_honest_leader() {
+    play(0, THIN, async |world| {
+        [1, 5].into_iter().for_each(|liar| world.fault(liar, |it| it.lie = Some(Lie::Sabotages)));
+        world.rate = 4_000;
+        for voter in 0..7 {
+            world.write(voter, MAX_ENTRY_BYTES, Class::Control, [voter]);
+            (0..300).for_each(|_| world.write(voter, 250, PAID, [voter]));
+        }
+        burst(world);
+        world.run(ms(6_000)).await;
+        assert_eq!(world.terms(), [1]);
+    });
+}
+
+#[test]
+fn an_entry_that_reaches_only_one_replica_becomes_final() {
+    play(0, THIN, async |world| {
+        for (bytes, place) in [(250, 0), (250, 3), (50_000, 0), (50_000, 4)] {
+            world.write(0, bytes, Class::Control, [place]);
+        }
+        world.rate = 0;
+        world.run(ms(3_000)).await;
+        assert_eq!(world.unwitnessed(), 0);
+        assert_eq!(world.terms(), [1]);
+    });
+}
