@@ -340,7 +340,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 742 | [The checker's test did not wait for its deposit](742-a-test-did-not-wait-for-its-deposit.md) | fixed | Nothing to the system. |
 | 770 | [A signer drowned a Bitcoin node that was slow to take payouts](770-a-signer-drowned-its-node.md) | fixed | After connections are lost in silence, calls can wait 15 s for a seat. |
 | 771 | [One 503 from its node cost a member two seconds](771-one-refusal-cost-seconds.md) | fixed | Up to three calls in a row to a busy node. |
-| 772 | [A Bitcoin node's delay counts three times in a withdrawal's wait](772-a-nodes-delay-counts-three-times.md) | partly fixed | Signatures reach the log later, by the node's answer. |
+| 772 | [A Bitcoin node's delay counts three times in a withdrawal's wait](772-a-nodes-delay-counts-three-times.md) | fixed | Signatures reach the log later, by the node's answer. |
 | 773 | [A queue of payouts called up every stand-by](773-a-queue-called-up-stand-bys.md) | fixed | A lying lead can take nearly a wave over each payout of a queue. |
 | 800 | [A sponsor's own child pinned a payout](800-a-sponsors-own-child-pinned-a-payout.md) | fixed | One block, and a merge's fee. |
 | 801 | [A log that nobody read froze a node](801-an-unread-log-froze-a-node.md) | partly fixed | A thread, and a switch to it for each line. |

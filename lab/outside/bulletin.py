@@ -210,7 +210,7 @@ def entries(body, position, federation):
         else:
             fields = {"kind": "forged"}
         # No statement is read to its end, and a basis is as long as its kind says.
-        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint", "pause") else entry[-32:]
+        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint", "pause", "remoteness") else entry[-32:]
         signed = {"author": author.hex(), "entry_signature": signature.hex(), "basis": basis, "size": len(entry)}
         yield SimpleNamespace(position=position, **signed, **fields)
 
@@ -251,9 +251,12 @@ def statement(reader):
         case 9:
             return {"kind": "escrow", "ceremony": reader.leb128(), "escrow": counted(reader)}
         case 10:
-            return {"kind": "signed", "number": reader.leb128(), "signatures": many(reader, counted)}
+            signed = {"kind": "signed", "number": reader.leb128(), "signatures": many(reader, counted)}
+            return signed | {"timing": [reader.leb128() for _ in range(3)]}
         case 11:
             return {"kind": "pause", "seen": reader.leb128(), "pause": bool(reader.leb128())}
+        case 12:
+            return {"kind": "remoteness", "seen": reader.leb128(), "ms": reader.leb128()}
     return {"kind": "other"}
 
 

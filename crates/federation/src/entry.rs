@@ -14,6 +14,7 @@ use crate::{
     CeremonyId, Checkpoint, Digest, Key, PlanNumber, Position, Request, State,
     ceremony::Findings,
     motion::Motion,
+    planner::Timing,
     settlement::{Chunk, Observation, Report},
 };
 
@@ -90,9 +91,11 @@ pub enum Statement {
     /// A dealer's escrow, for the members that have not found its shares good.
     Escrow { ceremony: CeremonyId, escrow: Vec<u8> },
     /// The signatures of the payout with this number, or of a stuck transaction.
-    Signed { number: PlanNumber, signatures: Vec<Signature> },
+    Signed { number: PlanNumber, signatures: Vec<Signature>, timing: Timing },
     /// A member that has seen the log up to `position` votes to pause, or withdraws that vote.
     Pause { position: Position, pause: bool },
+    /// A member that has seen the log up to `position` is this far from its nearest quorum, by its mean round trip.
+    Remoteness { position: Position, ms: u16 },
 }
 
 impl Statement {

@@ -8,10 +8,16 @@ use std::sync::Arc;
 
 use bitcoin::secp256k1::schnorr::Signature;
 
-use crate::{Key, PlanNumber, State, vault::Flight};
+use crate::{Key, PlanNumber, State, planner::Timing, vault::Flight};
 
 impl State {
-    pub(crate) fn take_signatures(&mut self, author: &Key, number: PlanNumber, signatures: &[Signature]) {
+    pub(crate) fn take_signatures(
+        &mut self,
+        author: &Key,
+        number: PlanNumber,
+        signatures: &[Signature],
+        timing: Timing,
+    ) {
         if !self.is_serving(author) || !self.takes_signatures(author, number) {
             return;
         }
@@ -22,6 +28,10 @@ impl State {
                 published.liars.insert(*author);
             }
         });
+        let taken = self.vault.flight(number).filter(|flight| flight.signatures().is_some());
+        if let Some(payout) = taken.map(|it| &it.planned).filter(|it| it.is_payout() && it.part.is_none()) {
+            self.turns.measured(self.uptime, payout.planned_at, timing);
+        }
     }
 
     /// Takes signatures unchecked, for models whose signers are ideal. No node may use this, and `clippy.toml` sees to that.

@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use federation::{
-    Key, PlanNumber, Planned, State,
+    Key, MemberIndex, MemberSet, PlanNumber, Planned, State,
     ceremony::{Ceremony, Phase},
 };
 use threshold::{keygen::GroupKey, signing::Message};
@@ -20,6 +20,8 @@ pub struct Mandate {
     key: Arc<GroupKey>,
     /// None for a key's proof.
     planned: Option<Arc<Planned>>,
+    /// The members that sign it before its turn.
+    early: MemberSet,
     /// Which of its inputs, or the one proving message.
     part: Range<usize>,
 }
@@ -48,7 +50,7 @@ impl Mandate {
         let ceremony = Arc::clone(ceremony.filter(|_| !state.is_disputed()).ok_or(Refusal::NoMandate)?);
         let key = Arc::clone(ceremony.key().ok_or(Refusal::NoMandate)?);
         let part = 0..planned.as_ref().map_or(1, |planned| planned.inputs.len());
-        Ok(Self { ceremony, key, planned, part })
+        Ok(Self { early: state.early_members(&ceremony), ceremony, key, planned, part })
     }
 
     /// Tells of a member whether it may sign now, given that the transactions below number `confirmed` lie in confirmed
@@ -92,6 +94,16 @@ impl Mandate {
     /// The transaction, unless it is for a key's proof.
     pub fn planned(&self) -> Option<&Planned> {
         self.planned.as_deref()
+    }
+
+    /// The turn that it waits for, if it is for a payout.
+    pub(crate) fn turn(&self) -> Option<PlanNumber> {
+        self.planned().filter(|planned| planned.is_payout()).map(Planned::turn)
+    }
+
+    /// P4: the turn for which this member must hold its answer, unless it is early or this is no payout.
+    pub(crate) fn turn_for(&self, member: MemberIndex) -> Option<PlanNumber> {
+        self.turn().filter(|_| !self.early.contains(member))
     }
 
     pub(crate) fn lane(&self) -> Lane {

@@ -91,6 +91,7 @@ impl Abuse {
                     Statement::Checkpoint(Checkpoint { position: state.position() + far, bytes: far, digest })
                 }
                 _ => Statement::Signed {
+                    timing: Default::default(),
                     number: state.vault().next_number(),
                     signatures: vec![author.sign(&digest.0)],
                 },

@@ -2,8 +2,8 @@
 
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Callable, Iterator
-from itertools import groupby, islice, pairwise
+from collections.abc import Callable, Iterable, Iterator
+from itertools import groupby, pairwise
 from types import SimpleNamespace
 from typing import Any
 
@@ -12,15 +12,15 @@ from facts import NEVER, Facts
 
 CLAUSES = {
     "batched": "a batch stays open for `batch_interval_ms`, unless that is waived, and no longer than it must",
-    "turns": "behind two unsigned turns only a request closed a batch, and left at most 12 payouts and 330 inputs unsigned",
+    "turns": "behind two unsigned turns a batch closed only in a moving line or for a request, and left at most 12 payouts and 330 inputs unsigned",
 }
 
 MAX_INPUTS, QUIET_MS, LONGEST_GAP_MS, MAX_UNSIGNED_PAYOUTS, MIN_PIECE = 165, 1_000, 30_000, 12, 100_000
 
 
-def unsigned_turns(facts: Facts) -> defaultdict[int, set[str]]:
-    """By position, the payouts that were in flight at its end, and for which the log had no valid signatures."""
-    offers, unsigned = defaultdict(list), defaultdict(set)
+def first_signatures(facts: Facts) -> Iterator[tuple[str, SimpleNamespace | None]]:
+    """Each payout, and the first entry with its valid signatures."""
+    offers = defaultdict(list)
     for entry in facts.entries["signed"]:
         offers[entry.number].append(entry)
     for plan in (plan for plan in facts.plans if plan["payments"] and plan["txid"] in facts.seen):
@@ -28,11 +28,43 @@ def unsigned_turns(facts: Facts) -> defaultdict[int, set[str]]:
         spent = [facts.outputs[coin] for coin in facts.seen[txid].inputs]
         messages, keys = list(facts.seen[txid].sighashes(spent)), [script[2:] for _, script in spent]
         whole = (entry for entry in offers[plan["number"]] if len(entry.signatures) == len(messages))
-        valid = (entry for entry in whole if all(map(verifies, keys, messages, entry.signatures)))
-        end = min([facts.settlement_of(txid), len(facts.log) + 1, *(entry.position for entry in islice(valid, 1))])
+        yield txid, next((entry for entry in whole if all(map(verifies, keys, messages, entry.signatures))), None)
+
+
+def unsigned_turns(facts: Facts) -> defaultdict[int, set[str]]:
+    """By position, the payouts that were in flight at its end, and for which the log had no valid signatures."""
+    unsigned = defaultdict(set)
+    for txid, entry in first_signatures(facts):
+        end = min(facts.settlement_of(txid), entry.position if entry else len(facts.log) + 1)
         for position in range(facts.planned_at[txid], end):
             unsigned[position].add(txid)
     return unsigned
+
+
+def pacing(facts: Facts, in_parts: set[str]) -> Callable[[int, Iterable[str]], tuple[bool, int]]:
+    """Whether the line moves at a position with these payouts unsigned, and when a turn is near."""
+    uptime, order = facts.uptime, {id(entry): place for place, entry in enumerate(facts.entries["signed"])}
+    firsts = ((txid, entry) for txid, entry in first_signatures(facts) if entry and txid not in in_parts)
+    measures, queued, usual_age = {0: (0, 0, 0, 0)}, 0, 0
+    for txid, entry in sorted(firsts, key=lambda pair: order[id(pair[1])]):
+        if entry.position <= facts.settlement_of(txid):
+            planned = uptime[facts.planned_at[txid]]
+            age, (total, turn, verdict) = uptime[entry.position] - planned, (min(ms, 5_000) for ms in entry.timing)
+            queued = max((3 * queued + turn + 3) // 4, turn // 2) if turn else min(queued * 15 // 16, total + verdict)
+            usual_age = (3 * usual_age + min(age, 5_000)) // 4
+            measures[entry.position] = planned + min(age, total), max(queued, verdict), usual_age, total
+    positions = list(measures)
+
+    def at(position: int, unsigned: Iterable[str]) -> tuple[bool, int]:
+        last, turn, usual_age, total = measures[positions[bisect_right(positions, position) - 1]]
+        planned = sorted(uptime[facts.planned_at[txid]] for txid in unsigned)
+        if not planned or total >= 1_000:
+            return not planned, 0
+        for time in planned:
+            last = max(last + turn, time)
+        return len(planned) < 6 and uptime[position] - planned[0] < usual_age * 3 // 2, last + turn - 130
+
+    return at
 
 
 def usual_times(facts: Facts, uptime: list[int]) -> dict[int, int]:
@@ -120,6 +152,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
     firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]
     signers = {plan["txid"]: plan["signer"] for plan in facts.plans}
     in_parts = {payment.txid for payment in facts.payments if len(payment.parts) > 1}
+    paced = pacing(facts, in_parts)
     last_close, last_position = -NEVER, None
     ended: list[tuple[str, dict[str, Any]]] = [*firsts, ("", {})]
     for (txid, first), (_, following) in pairwise(ended):
@@ -133,7 +166,10 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
         is_forced = is_forced or cannot_pay(facts, signers[txid], close, uptime)
         may_be_cut = may_be_cut or is_forced
         is_late = close > start and (before := waited(uptime, start, close - 1)) >= due
-        is_late = is_late and len({facts.turns[each] for each in unsigned[close - 1]}) < 2
+        inputs_before = sum(len(facts.seen[each].inputs) for each in [*unsigned[close - 1], txid])
+        was_moving, turn_near = paced(close - 1, unsigned[close - 1])
+        had_turn = len({facts.turns[each] for each in unsigned[close - 1]}) < 2
+        is_late = is_late and (had_turn or (was_moving and inputs_before <= 2 * MAX_INPUTS)) and before >= turn_near
         if is_late and last_position:
             batch = SimpleNamespace(start=start, signer=signers[txid], inputs=len(facts.seen[txid].inputs))
             is_late = before >= last_close + gap_at(close - 1, last_position, batch)
@@ -142,6 +178,9 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
         has_turn = len({facts.turns[each] for each in earlier}) < 2 + (txid in in_parts and last_position == close)
         inputs = sum(len(facts.seen[each].inputs) for each in [*earlier, txid])
         may_queue = txid not in in_parts and len(earlier) < MAX_UNSIGNED_PAYOUTS and inputs <= 2 * MAX_INPUTS
-        yield "turns", has_turn or (may_queue and following.get("position") == close) or is_forced, (txid, earlier)
+        is_moving, turn_near = paced(close, earlier)
+        is_queued = may_queue and (is_moving or following.get("position") == close)
+        yield "turns", has_turn or is_queued or is_forced, (txid, earlier)
+        due = max(due, turn_near)
         yield "batched", (waited(uptime, start, close) >= due or may_be_cut) and not is_late, (txid, start, close)
         last_close, last_position = uptime[close], close

@@ -7,9 +7,19 @@ use imbl::Vector;
 
 use crate::{
     AddressNumber, Digest, Params, Position, RULES, Rules, State, Timestamp, Uptime, Volume,
-    accounts::Accounts, basis::RecentBlocks, bequests::Bequests, ceremony::Ceremony, coin::Coin,
-    dust::DustAddresses, early::Named, epochs::Epochs, governance::Motions, held::HeldDeposits,
-    planner::LeftCoins, settlement::Settlement,
+    accounts::Accounts,
+    basis::RecentBlocks,
+    bequests::Bequests,
+    ceremony::Ceremony,
+    coin::Coin,
+    dust::DustAddresses,
+    early::Named,
+    epochs::Epochs,
+    governance::Motions,
+    held::HeldDeposits,
+    planner::{LeftCoins, Turns},
+    remoteness::Remoteness,
+    settlement::Settlement,
 };
 
 /// A snapshot's rules and pages, and the state's fields up to the held deposits.
@@ -23,7 +33,13 @@ type Start = (
 pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     let (_, rest) = postcard::take_from_bytes::<Start>(snapshot).ok()?;
     let (_, end) = postcard::take_from_bytes::<Vec<Coin>>(rest).ok()?;
-    let added = crate::encode(&(DustAddresses::default(), Named::default(), LeftCoins::new()));
+    let added = crate::encode(&(
+        DustAddresses::default(),
+        Named::default(),
+        LeftCoins::new(),
+        Turns::default(),
+        Remoteness::default(),
+    ));
     Some([&snapshot[..snapshot.len() - rest.len()], end, &added].concat())
 }
 

@@ -70,7 +70,15 @@ fn statements_are_encoded_as_documented() {
             ),
         ),
         (Statement::Pause { position: Position(5), pause: true }, "0b 05 01".into()),
-        (Statement::Signed { number: PlanNumber(4), signatures: vec![proof] }, format!("0a 04 01 40{ee}")),
+        (Statement::Remoteness { position: Position(5), ms: 105 }, "0c 05 69".into()),
+        (
+            Statement::Signed {
+                number: PlanNumber(4),
+                signatures: vec![proof],
+                timing: federation::planner::Timing { total_ms: 120, turn_ms: 45, verdict_ms: 10 },
+            },
+            format!("0a 04 01 40{ee} 78 2d 0a"),
+        ),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),
             format!("07 09 01 20{aa} ac02 e807 01 01 01{bb} 00"),

@@ -209,7 +209,8 @@ fn the_log_keeps_signatures_only_if_they_are_valid_and_gives_a_liar_one_try() {
         [(0, swapped), (1, good[..1].to_vec()), (0, good.clone()), (4, good.clone()), (2, good.clone())];
     for (member, signatures) in tries {
         assert_eq!(world.state.vault().unsigned_payouts().count(), 1);
-        world.say(member, Statement::Signed { number: payout.number, signatures });
+        world
+            .say(member, Statement::Signed { number: payout.number, signatures, timing: Default::default() });
         world.step();
     }
     assert_eq!(world.state.vault().flight(payout.number).unwrap().signed(), Some(payout.signed(&good)));
@@ -226,7 +227,14 @@ fn the_log_takes_a_sweeps_signatures_only_once_it_is_stuck() {
         world.market = FeeRate::per_vb(rate);
         world.mine_these(Vec::new());
         world.report();
-        world.say(0, Statement::Signed { number: sweep.number, signatures: signatures.clone() });
+        world.say(
+            0,
+            Statement::Signed {
+                number: sweep.number,
+                signatures: signatures.clone(),
+                timing: Default::default(),
+            },
+        );
         world.step();
         assert_eq!(world.state.vault().flight(sweep.number).unwrap().signatures().is_some(), is_taken);
     }

@@ -212,7 +212,10 @@ fn a_move_that_is_undone_after_its_signers_have_left_keeps_its_signatures() {
     world.advance(SEASONING + world.state.params().confirmation_depth);
     let (fork, planned) = (world.tip(), world.planned().next_back().unwrap().clone());
     let signatures = world.signatures(&planned).unwrap();
-    world.say(4, federation::Statement::Signed { number: planned.number, signatures });
+    world.say(
+        4,
+        federation::Statement::Signed { number: planned.number, signatures, timing: Default::default() },
+    );
     world.settle();
     world.reorganise(world.tip().since(fork) as usize);
     world.advance(8);

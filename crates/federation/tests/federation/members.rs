@@ -298,7 +298,8 @@ impl World {
         let payouts = self.state.vault().unsigned_payouts().map(|flight| Arc::clone(&flight.planned));
         for planned in payouts.take_while(|it| self.signs(it.signer)).collect::<Vec<_>>() {
             if let Some(signatures) = self.signatures(&planned) {
-                let signed = Statement::Signed { number: planned.number, signatures };
+                let signed =
+                    Statement::Signed { number: planned.number, signatures, timing: Default::default() };
                 self.outbox.insert(0, signed.seal(&self.state, &self.members[poster].identity));
             }
         }

@@ -44,7 +44,11 @@ impl Member {
             Session::start(key, messages.clone(), [(seat, public)].into_iter().collect()).unwrap();
         let answer = signing::sign(&share, key, session.request(), &messages, secret).unwrap();
         session.receive(seat, answer).unwrap();
-        Statement::Signed { number: planned.number, signatures: session.finish().unwrap() }
+        Statement::Signed {
+            number: planned.number,
+            signatures: session.finish().unwrap(),
+            timing: Default::default(),
+        }
     }
 
     /// What ends the ceremony's current phase.

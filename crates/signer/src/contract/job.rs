@@ -79,7 +79,7 @@ pub enum Done {
     Derived { ceremony: CeremonyId, key: Arc<GroupKey>, share: Option<Arc<Share>> },
     Proved(Statement),
     Nonces { link: LinkId, secret: Vec<SecretNonce>, public: Vec<PublicNonce> },
-    Signed { link: LinkId, session: SessionId, answer: Result<Answer, Refusal> },
+    Signed { link: LinkId, session: SessionId, mandate: Mandate, answer: Result<Answer, Refusal> },
     Started { session: SessionId, started: Result<Box<Session>, signing::Error> },
     Checked { session: SessionId, members: Vec<MemberIndex>, verdict: Result<(), signing::Error> },
     Finished { session: SessionId, signatures: Result<Vec<Signature>, signing::Error> },
@@ -152,7 +152,7 @@ impl Job {
             }
             Job::Sign { link, session, mandate, share, request, nonces } => {
                 let answer = signing::sign(&share, mandate.key(), &request, &mandate.messages(), nonces);
-                Done::Signed { link, session, answer: answer.map_err(|_| Refusal::BadRequest) }
+                Done::Signed { link, session, mandate, answer: answer.map_err(|_| Refusal::BadRequest) }
             }
             Job::Start { session, mandate, nonces } => {
                 let started = Session::start(mandate.key(), mandate.messages(), nonces).map(Box::new);

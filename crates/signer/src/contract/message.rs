@@ -37,6 +37,10 @@ impl Subject {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
 
+/// A name that signers who are near one another give alike: the start of the least identity among them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Site(pub u32);
+
 /// From the signer that dialled.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are described with their variant")]
@@ -75,8 +79,8 @@ impl Call {
 /// From the signer that accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// Answers the ping with this challenge.
-    Pong(u32),
+    /// Answers the ping with this challenge, and names the sender's site.
+    Pong(u32, Site),
     /// Fills one order.
     Nonces(Vec<PublicNonce>),
     /// Answers a request to sign.

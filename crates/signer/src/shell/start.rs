@@ -57,7 +57,7 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     // Each thread has connections of its own, so that none waits for another. Together they leave the operator and a
     // sponsor four of Core's 16 threads. Sweeps can take only four of the relay's.
     let connect = |calls| chain::Client::bounded(&config.ledger, calls);
-    let (relay_client, watch_client, block_client) = (connect(6)?, connect(4)?, connect(2)?);
+    let (relay_client, watch_client, block_client) = (connect(7)?, connect(3)?, connect(2)?);
     let network = federation.genesis.charter.network;
     ledger::check(&relay_client, network).await?;
     let options = Options {

@@ -22,10 +22,14 @@ struct Cornered {
 
 impl Cornered {
     fn new() -> Self {
+        Self::of(3)
+    }
+
+    fn of(node: usize) -> Self {
         let mut world = World::funded(4, 4, 100);
         world.mining = false;
         world.waits_over(ms(200));
-        let (signer, payout) = (world.net.nodes[3].signer.take().unwrap(), (*world.planned[0].1).clone());
+        let (signer, payout) = (world.net.nodes[node].signer.take().unwrap(), (*world.planned[0].1).clone());
         let mut cornered = Self { world, signer, payout, shares: CeremonyId(0) };
         cornered.reconnect();
         cornered
@@ -198,19 +202,44 @@ fn a_request_from_ahead_of_the_log_waits_for_it_but_not_for_ever() {
     assert_eq!(node.give(log(&node)).map(outcome), Some(Err(Refusal::Behind)));
 }
 
-/// Its node has not been given the first of two new payouts.
-#[test]
-fn a_payout_is_not_signed_before_the_ledger_node_has_the_one_before() {
-    let mut node = Cornered::new();
+/// A member that is not early, with a request for the second of two new payouts, and the signatures of the first.
+fn asked_out_of_turn() -> (Cornered, Call) {
+    let mut node = Cornered::of(2);
     node.order(3);
     let known = node.world.planned.len();
-    node.world.net.nodes[..3].iter_mut().for_each(|it| it.paused = true);
+    node.world.net.nodes.iter_mut().for_each(|it| it.paused = true);
     node.world.loaded = true;
     node.world.run_until("two payouts", |world| world.planned.len() == known + 2);
     let [first, second] = [0, 1].map(|it| node.world.planned[known + it].1.clone());
     node.give(Input::Log { state: node.world.state.clone(), caught_up: true });
     assert_eq!(node.ask(Subject::Transaction(second.number, second.txid), 0), None);
     assert_eq!(node.ask(Subject::Transaction(first.number, first.txid), 1), Some(Ok(())));
+
+    node.world.net.nodes.iter_mut().for_each(|it| it.paused = false);
+    let signatures = |world: &World| Some(world.state.vault().flight(first.number)?.signatures()?.to_vec());
+    node.world.run_until("its signatures", |world| signatures(world).is_some());
+    node.world.net.now += ms(60_000);
+    assert!(node.give(Input::Closed(LinkId(LINK.0 - 1))).is_none());
+    node.payout = (*first).clone();
+    let signatures = signatures(&node.world).unwrap();
+    (node, Call::Signed { number: first.number, signatures })
+}
+
+#[test]
+fn an_answer_is_held_until_the_ledger_node_has_the_payout_before() {
+    let (mut node, signed) = asked_out_of_turn();
+    assert!(node.give(Input::Call(LINK, signed)).is_none());
+    let verdict = Input::Ledger(signer::ledger::Answer::Submit(node.payout.number, Ok(())));
+    assert_eq!(node.give(verdict).map(outcome), Some(Ok(())));
+}
+
+#[test]
+fn it_is_never_given_if_the_node_refuses_that() {
+    let (mut node, signed) = asked_out_of_turn();
+    assert!(node.give(Input::Call(LINK, signed)).is_none());
+    let refusal = chain::RpcError { code: chain::code::REJECTED, message: String::new() };
+    let verdict = signer::ledger::Answer::Submit(node.payout.number, Err(refusal.into()));
+    assert!(node.give(Input::Ledger(verdict)).is_none());
     node.world.net.now += ms(300);
     assert_eq!(node.give(Input::Closed(LinkId(LINK.0 - 1))).map(outcome), Some(Err(Refusal::OutOfTurn)));
 }

@@ -44,14 +44,14 @@ fn time_the_sweep(world: &mut World) -> u128 {
 fn members_at_a_quarter_of_the_speed_get_less_work_and_nothing_is_signed_twice() {
     let mut world = at_activation();
     [0, 7].into_iter().for_each(|node| world.net.nodes[node].own_cost = Some(4 * COST));
-    let wasted = |world: &World| world.net.total(|it| it.asked - it.signatures);
-    let before = wasted(&world);
+    let (before, first) = (world.net.total(|it| it.asked), world.planned.len() - sweeps(&world).count());
     assert!(time_the_sweep(&mut world) < 6_000);
     world.await_retirement();
     let answers = |node: usize| world.net.nodes[node].signer.as_ref().unwrap().status().answers;
     let each = Vec::from_iter((0..MEMBERS).map(answers));
     assert!(answers(0) + answers(7) < answers(1), "{each:?}");
-    assert_eq!(wasted(&world), before);
+    let inputs: usize = world.planned[first..].iter().map(|(_, planned)| planned.inputs.len()).sum();
+    assert_eq!(world.net.total(|it| it.asked) - before, inputs as u64);
 }
 
 /// None is late enough to stall a session.

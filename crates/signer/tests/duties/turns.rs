@@ -82,14 +82,15 @@ fn a_ledger_node_that_is_seconds_away_calls_up_no_stand_by() {
     assert_eq!(world.net.total(|status| (status.sessions > 0).into()), 1);
 }
 
-/// One delay passes while the batch is open, one while the payout before it is submitted, and the last is its own.
+/// One delay passes while the batch is open, and the other is its own. Until one has been measured, a payout may queue too.
 #[test]
-fn a_slow_nodes_delay_counts_three_times() {
+fn a_slow_nodes_delay_counts_twice() {
     let mut world = eager_world(4, |_, _| 1);
     // The one ledger has a payout at once, so nobody may see it before its own node has answered.
     world.net.nodes.iter_mut().for_each(|it| it.fails = |question| matches!(question, Question::Find(_)));
     (world.submit_delay, world.mining) = (ms(500), false);
-    assert!(longest_wait(&mut world, ms(8_000)) <= 3 * 500 + 100);
+    assert!(longest_wait(&mut world, ms(2_000)) <= 3 * 500);
+    assert!(longest_wait(&mut world, ms(8_000)) <= 2 * 500 + 200);
 }
 
 /// Every member is needed, and none can look for what the others have submitted.

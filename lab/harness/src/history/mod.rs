@@ -206,7 +206,7 @@ impl History {
     /// What members have put on the log as the signatures of each plan. A liar's may be junk.
     pub(crate) fn published(&self) -> impl Iterator<Item = (PlanNumber, &[Signature])> {
         self.log.iter().flat_map(|block| &block.entries).filter_map(|entry| match entry.body() {
-            Body::Statement(Statement::Signed { number, signatures }) => Some((*number, &signatures[..])),
+            Body::Statement(Statement::Signed { number, signatures, .. }) => Some((*number, &signatures[..])),
             _ => None,
         })
     }

@@ -40,7 +40,7 @@ fn kind_of(entry: Option<&Entry>) -> &'static str {
     match entry.map(Entry::body) {
         None => "junk",
         Some(Body::Request(_)) => "requests",
-        Some(Body::Statement(Statement::Report(_))) => "reports",
+        Some(Body::Statement(Statement::Report(_) | Statement::Remoteness { .. })) => "reports",
         Some(Body::Statement(Statement::Chunk(_))) => "chunks",
         Some(Body::Statement(Statement::Checkpoint(_))) => "checkpoints",
         Some(Body::Statement(Statement::Signed { .. })) => "signatures",

@@ -95,5 +95,9 @@ fn members(state: &State) -> u32 {
 }
 
 fn post(step: &mut Step, number: PlanNumber, signed: &Signed) {
-    step.act(Action::Post(Statement::Signed { number, signatures: signed.signatures.clone() }));
+    step.act(Action::Post(Statement::Signed {
+        number,
+        signatures: signed.signatures.clone(),
+        timing: signed.timing,
+    }));
 }

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use super::complaints::Complaints;
 use crate::{
     ledger::{Answer, Found, Question, TIP_WAIT, Tip, first_change},
-    timing::SUBMIT_TIMEOUT,
+    timing::{LOOK_AFTER, SUBMIT_TIMEOUT},
 };
 
 /// Fails on what only the operator can put right. A node that is down may yet come up, so each answer is
@@ -75,10 +75,10 @@ impl Node {
                 let what = "the ledger node did not say which transactions it has";
                 Answer::Find(found.inspect_err(|why| self.complain(what, why)))
             }
-            Question::Submit { planned, transaction } => Answer::Submit(
-                planned.number,
-                self.submit(client, &transaction, first_change(&planned)).await,
-            ),
+            Question::Submit { planned, transaction } => {
+                let verdict = self.submit(client, &transaction, first_change(&planned), planned.is_payout());
+                Answer::Submit(planned.number, verdict.await)
+            }
         }
     }
 
@@ -99,16 +99,30 @@ impl Node {
     }
 
     /// A node may say yes and keep nothing, as with `-privatebroadcast`. So the same round trip asks whether it has it now.
+    ///
+    /// If a turn waits for it, one look follows a slow submission. That can overtake it: the node may have the transaction from
+    /// another member while our call waits for a thread, or be waiting only for its wallets and indexes.
     async fn submit(
         &self,
         client: &Client,
         transaction: &Transaction,
         change: OutPoint,
+        is_awaited: bool,
     ) -> Result<(), Error> {
         let [pooled, mined] = traces(change);
-        let found =
-            exist(&client.with_timeout(SUBMIT_TIMEOUT), &[chain::submission(transaction), pooled, mined])
-                .await;
+        let (client, look) = (client.with_timeout(SUBMIT_TIMEOUT), [pooled.clone()]);
+        // Each runs to its end, and so keeps its seat for as long as the node works on it.
+        let (own, calls) = (client.clone(), [chain::submission(transaction), pooled, mined]);
+        let submission = tokio::spawn(async move { exist(&own, &calls).await });
+        let is_seen = async {
+            tokio::time::sleep(LOOK_AFTER).await;
+            tokio::spawn(async move { exist(&client, &look).await == Ok(vec![true]) }).await
+        };
+        let found = tokio::select! {
+            biased;
+            found = submission => found.unwrap_or_else(|error| Err(Error::Unreachable(error.to_string()))),
+            Ok(true) = is_seen, if is_awaited => return Ok(()),
+        };
         let verdict =
             found.and_then(|found| if found[1..].contains(&true) { Ok(()) } else { Err(Error::NotKept) });
         if let Some(why) = verdict.as_ref().err().filter(|it| it.code() != Some(code::ALREADY_IN_CHAIN)) {

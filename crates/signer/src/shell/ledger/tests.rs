@@ -150,7 +150,7 @@ async fn a_submission_succeeds_only_if_the_node_then_has_it_and_the_log_gets_eve
             _ => change.clone(),
         });
         let ours = Node::new(Network::Regtest);
-        let outcome = ours.submit(&client.await, &small_block().txdata[1], OutPoint::null()).await;
+        let outcome = ours.submit(&client.await, &small_block().txdata[1], OutPoint::null(), true).await;
         assert_eq!(outcome.is_ok(), reason.is_none(), "{outcome:?}");
         assert_eq!(has_logged(&ours, reason.unwrap_or_default()), reason.is_some());
     }
