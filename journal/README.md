@@ -207,3 +207,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 121 | [Coins that were left behind](121-coins-that-were-left-behind.md) | A key with no margin does not wait for cheap fees, and heirs recover coins that were written off. | Yes |
 | 122 | [Floods of held deposits](122-floods-of-held-deposits.md) | Each key has a bounded room for moves, and sums and indexes spare passes over the deposits. | Yes |
 | 161 | [A sponsor out of its own way](161-a-sponsor-out-of-its-own-way.md) | An eviction pays all that Bitcoin asks, by the smallest transaction that can make it. | Yes |
+| 175 | [A leader's share and quota](175-a-leaders-share-and-quota.md) | Junk comes out of its leader's one share, and a leader must serve voters' queues with most of the budget. | Yes |
+| 176 | [Notarized blocks at a start](176-notarized-blocks-at-a-start.md) | Witnesses hand over the blocks that they have voted to finalize, and a starting engine goes on from the last. | Yes |

@@ -341,6 +341,13 @@ groups:
         annotations:
           summary: "The log does not keep up at {{ $labels.instance }}: entries queue, or its timeouts fail."
           runbook: docs/runbook.md#the-log-is-congested
+      - alert: CustodyLeaderSlow
+        expr: rate(bulletin_timed_waits_ms_total[5m]) / rate(bulletin_timed_entries_total[5m]) > 500
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Under the log's leader {{ $labels.leader }}, entries wait over half a second at {{ $labels.instance }}."
+          runbook: docs/runbook.md#the-log-is-congested
       - alert: CustodyForgedBlocks
         expr: bulletin_reader_forgeries_total > 0
         labels: { severity: warning }

@@ -60,6 +60,16 @@ tests:
       - { expr: *firing, eval_time: 12m, exp_samples: [] }
       - { expr: *firing, eval_time: 13m, exp_samples: [{ labels: '{alertname="CustodyLogCongested"}', value: 1 }] }
 
+  - name: CustodyLeaderSlow
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x30 }
+      - { series: 'bulletin_timed_entries_total{leader="b0",job="custody-x",instance="a"}', values: 0+60x30 }
+      - { series: 'bulletin_timed_waits_ms_total{leader="b0",job="custody-x",instance="a"}', values: 0+24000x15 420000+60000x14 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 28m, exp_samples: [{ labels: '{alertname="CustodyLeaderSlow"}', value: 1 }] }
+
   - name: CustodyNoGateway
     interval: 1m
     input_series:

@@ -275,7 +275,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 482 | [`account follow` gives advice that cannot help, or waits for ever](482-follow-beside-a-gateway-without-the-past.md) | fixed | Nothing. |
 | 483 | [An opening is called a transfer, a long patience panics, and an old event misses the schema](483-three-small-wrong-answers.md) | fixed | Nothing. |
 | 508 | [A restarted replica's head can leave out a block that only its engine holds](508-a-head-leaves-out-the-engines-blocks.md) | fixed | A restarted replica tells its head only once its engine has opened its files. |
-| 640 | [The last holder of a block can lack its certificate](640-a-voter-without-the-certificate.md) | open | Nothing yet. |
+| 640 | [The last holder of a block can lack its certificate](640-a-voter-without-the-certificate.md) | fixed | One more request at a replica's start, and 400 bytes in the journal for each block. |
 | 641 | [Former replicas began a rival log beside a later one that had every block](641-former-replicas-began-a-rival-log.md) | partly fixed | As for bug 728. |
 | 509 | [Four checks failed by their own fault, and a run of CI by a full disk](509-four-checks-failed-by-their-own-fault.md) | fixed | Nothing. |
 | 550 | [A one-block reorganisation had a sound deposit held](550-a-replaced-block-held-a-deposit.md) | fixed for one block, as far as its timestamp is true | See 620. |
@@ -335,7 +335,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 728 | [A signer that joined after a backup spoke too late](728-a-later-signer-speaks-too-late.md) | fixed | Each holder keeps a link to each replica, and keeps dialling those that are gone. After a restart of most signers, replicas vote no sooner than 2 s after their start. |
 | 740 | [Across hosts, waits took in the error of the ledger's clock](740-waits-took-in-another-clocks-error.md) | fixed | Nothing to the system. |
 | 750 | [The clocks' error counts the funding](750-the-clocks-error-counted-the-funding.md) | open, with a patch | Nothing to the system. |
-| 751 | [A replica that waits for a block gives no reason](751-a-waiting-replica-gave-no-reason.md) | open | |
+| 751 | [A replica that waits for a block gives no reason](751-a-waiting-replica-gave-no-reason.md) | fixed | Nothing. |
 | 741 | [Funding a large devnet overflowed the stand-in's mempool](741-a-large-funding-overflowed-the-mempool.md) | fixed | Nothing to the system. |
 | 742 | [The checker's test did not wait for its deposit](742-a-test-did-not-wait-for-its-deposit.md) | fixed | Nothing to the system. |
 | 770 | [A signer drowned a Bitcoin node that was slow to take payouts](770-a-signer-drowned-its-node.md) | fixed | After connections are lost in silence, calls can wait 15 s for a seat. |

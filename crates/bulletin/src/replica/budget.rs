@@ -72,8 +72,11 @@ impl Bucket {
 
     /// Charges a block's entries, and says whether the bucket could pay. If not, it is left as it was.
     fn spend(&mut self, appends: impl Iterator<Item = Tagged>) -> bool {
-        let left = self.balance_bytes - cost_of_all(appends);
-        let can_pay = left >= -JITTER.as_secs_f64() * self.bytes_per_s;
+        let cost = cost_of_all(appends);
+        let left = self.balance_bytes - cost;
+        // Jitter moves a block, and makes none larger.
+        let can_pay = left >= -JITTER.as_secs_f64() * self.bytes_per_s
+            && cost <= self.max_earned_bytes + MAX_SAVED_BYTES as f64;
         if can_pay {
             self.balance_bytes = left;
         }
@@ -133,14 +136,13 @@ impl Budget {
     ///
     /// It is charged as of its timestamp, or a voter that lags and then gets many at once would hold a debt against an honest
     /// leader. But it is never charged as of a time that has not come, so no timestamp earns a leader anything.
-    pub fn charge(&mut self, hash: &Hash, block: &RawBlock, now: Instant, now_ms: u64) {
+    /// Gives that leader, if we saw the block's quorum.
+    pub fn charge(&mut self, hash: &Hash, block: &RawBlock, now: Instant, now_ms: u64) -> Option<usize> {
         let age = Duration::from_millis(now_ms.saturating_sub(block.timestamp_ms));
-        if let Some(&(_, leader)) = self.notarized.iter().find(|(notarized, _)| notarized == hash)
-            && let Some(proposed_at) = now.checked_sub(age)
-        {
-            self.logged[leader].earn(proposed_at);
-            self.logged[leader].balance_bytes -= cost_of_all(block.appends());
-        }
+        let &(_, leader) = self.notarized.iter().find(|(notarized, _)| notarized == hash)?;
+        self.logged[leader].earn(now.checked_sub(age)?);
+        self.logged[leader].balance_bytes -= cost_of_all(block.appends());
+        Some(leader)
     }
 }
 

@@ -12,6 +12,8 @@ use std::{
 };
 
 use bytes::Bytes;
+use commonware_codec::Encode;
+use commonware_consensus::simplex::types::Certificate;
 use commonware_consensus::{
     Viewable,
     simplex::{
@@ -44,6 +46,7 @@ use super::{
     liaison::{Liaison, trade_blocks},
     lookout::Lookout,
     node::Node,
+    notarized,
     observer::Observer,
     partitions::{JOURNAL, partition},
     peers::Peers,
@@ -216,6 +219,7 @@ where
     let (keys, genesis) = (cluster.public_keys()?, Body::new(RawBlock::genesis(&cluster.namespace)));
     let mut bodies = Bodies::new(keys.len());
     bodies.insert(&genesis);
+    let mut approved = Vec::new();
     let disk = Disk::open(storage, partition(&node, JOURNAL), |item| match item {
         Item::Block(block) => {
             let body = Body::new(block);
@@ -227,6 +231,7 @@ where
                 bodies.finalized(it.view().get(), it.proposal.payload.0, certificate);
             }
         }
+        Item::Notarization(certificate) => approved.push(certificate),
         _ => {}
     })
     .await?;
@@ -243,7 +248,7 @@ where
         send: Box::new(move |place, message, is_urgent| {
             sender.clone().send(Recipients::One(peers[place].clone()), message, is_urgent);
         }),
-        demands: Mutex::new(Demands::new(cluster)),
+        demands: Mutex::new(Demands::new(cluster, node.timer.now())),
         inventory: Mutex::new(Inventory::new(keys.len(), cluster.max_faulty())),
         bodies: Mutex::new(bodies),
         lookout: Mutex::new(lookout(0)),
@@ -259,6 +264,7 @@ where
         node.log.room().await;
         consensus.deliver()?;
     }
+    notarized::recall(&consensus, &approved);
     node.recalled.cancel();
 
     let vote = async {
@@ -270,23 +276,27 @@ where
             }
         }
         // The engine forgets its votes up to where it starts, so the log must not be in memory only.
-        let logged = node.log.certified();
+        let (logged, newest, approved) = {
+            // No block enters the log meanwhile.
+            let _pool = lock(&node.pool);
+            (node.log.certified(), node.floor(), notarized::chain(&node))
+        };
         node.log.persist(logged.as_ref().map_or(0, |it| it.height())).await;
-        let own = logged.and_then(|record| {
-            consensus.keep(&Body::new(record.block));
-            node.verifier.parse(&record.certificate?)
-        });
-        let newest = node.shown_beyond_the_log().into_iter().chain(own).max_by_key(Viewable::view);
-        let floor = newest.as_ref().map_or(0, |it| it.view().get());
-        *lock(&consensus.lookout) = lookout(floor);
+        logged.into_iter().for_each(|record| consensus.keep(&Body::new(record.block)));
+        approved.iter().for_each(|(_, body)| consensus.keep(body));
+        let (floor, last_approved) =
+            (newest.as_ref().map_or(0, |it| it.view().get()), approved.last().map(|it| it.0.view().get()));
+        *lock(&consensus.lookout) = lookout(last_approved.unwrap_or(floor));
         consensus.rota.term.send_replace(term_of(floor + 1));
 
         let held = |sender, is_urgent| Held { sender, journal: journal.clone(), is_urgent };
         let (peers, timeout) =
             (Peers::new(node.timer.clone()), Duration::from_millis(timing.leader_timeout_ms));
-        let [votes, certificates, missing_certificates] =
+        let [votes, mut certificates, missing_certificates] =
             [(votes, true), (certificates, false), (missing_certificates, true)]
                 .map(|((sender, receiver), is_urgent)| (held(sender, is_urgent), peers.listen(receiver)));
+        let (peer, encode) = (&keys[(me + 1) % keys.len()], |it| Certificate::Notarization(it).encode());
+        certificates.1.first.extend(approved.into_iter().map(|(it, _)| (peer.clone(), encode(it).into())));
         // A leader's timeout is about the longest round trip.
         let missing_certificates = fetch::channel(missing_certificates, &peers, timeout * 5 / 4);
         let announce = start::announce_the_log(&node, certificates.0.clone());
@@ -326,7 +336,11 @@ where
         tokio::select! {
             biased;
             _ = engine => Err(ReplicaError::EngineStopped),
-            stopped = Liaison::new(&consensus, held(beats.0, true), repeats).keep(beats.1) => stopped,
+            stopped = async {
+                // To give up the term before then would let the next leader leave those blocks out.
+                notarized::until_left(&node, last_approved.unwrap_or(0)).await;
+                Liaison::new(&consensus, held(beats.0, true), repeats).keep(beats.1).await
+            } => stopped,
             never = announce => match never {},
         }
     };

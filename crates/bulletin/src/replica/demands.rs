@@ -4,6 +4,9 @@
 //! others. The leader must then order it **unjudged.** Each replica demands only at the rate of its share of the budget, and the
 //! shares leave some over. So an honest leader has the bytes and the room, whatever outsiders send and whoever else lies.
 //!
+//! A share also pays for the [stray](super::inventory) entries in its owner's blocks. So **whatever no honest replica has admitted
+//! gets one share of the log for each liar,** whether that leads or not.
+//!
 //! The bytes go in pieces with the beats, so that they hold up no vote.
 
 use std::{
@@ -15,7 +18,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::{
-    budget::{MIN_COST_BYTES, Room, cost},
+    budget::{MAX_SAVED_BYTES, MIN_COST_BYTES, Room, cost},
     messages::Piece,
     pool::Pool,
 };
@@ -32,6 +35,9 @@ const SLACK: Duration = Duration::from_millis(50);
 const LOOKS: u32 = 4;
 /// A replica keeps what another can demand in this time, and two entries of any size.
 const KEPT_TIME: Duration = Duration::from_secs(4);
+/// A leader orders entries before it hears who vouches for them, as far as its share pays for them in this time. Voters allow it
+/// half as much again.
+const CREDIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Share {
@@ -61,8 +67,6 @@ pub(super) struct Demander {
     watched_at: Instant,
     /// Each encoded, with how much of it has been sent.
     unsent: VecDeque<(Hash, Bytes, usize)>,
-    /// Up to when the share has been spent.
-    spent_until: Instant,
     /// From when the leader owes each.
     owed: BTreeMap<Hash, Instant>,
 }
@@ -70,14 +74,7 @@ pub(super) struct Demander {
 impl Demander {
     pub fn new(cluster: &Cluster, now: Instant) -> Self {
         let (share, watched) = (Share::of(cluster), BTreeMap::new());
-        Self {
-            share,
-            watched,
-            watched_at: now,
-            unsent: VecDeque::new(),
-            spent_until: now,
-            owed: BTreeMap::new(),
-        }
+        Self { share, watched, watched_at: now, unsent: VecDeque::new(), owed: BTreeMap::new() }
     }
 
     /// Demands what has been at the head of the queue for `patience`. What has been owed for `limit` may have been lost on
@@ -95,7 +92,7 @@ impl Demander {
         let mut passed_over = proposed();
         passed_over.extend(self.owed.iter().filter(|(_, from)| now < **from + limit).map(|(hash, _)| *hash));
         let watched = std::mem::take(&mut self.watched);
-        for append in pool.head(&passed_over, self.share.bytes_in(patience)) {
+        for append in pool.head(&passed_over, self.share.bytes_in(patience), MAX_SAVED_BYTES, |_| true) {
             let (hash, mut bytes) = (append.entry_hash(), Vec::new());
             let since = watched.get(&hash).copied().unwrap_or(now);
             if now < since + patience {
@@ -110,16 +107,22 @@ impl Demander {
     }
 
     /// What the next beat takes along, and the entries that this completes. Our log has this height.
-    pub fn pieces(&mut self, pool: &Pool, height: u64, now: Instant) -> (Vec<Piece>, Vec<Hash>) {
+    pub fn pieces(
+        &mut self,
+        pool: &Pool,
+        height: u64,
+        spent_until: &mut Instant,
+        now: Instant,
+    ) -> (Vec<Piece>, Vec<Hash>) {
         let (mut pieces, mut sent) = (Vec::new(), Vec::new());
         self.unsent.retain(|(hash, ..)| pool.get(hash).is_some());
-        self.spent_until = self.spent_until.max(now.checked_sub(SLACK).unwrap_or(now));
-        while self.spent_until < now
+        *spent_until = (*spent_until).max(now.checked_sub(SLACK).unwrap_or(now));
+        while *spent_until < now
             && let Some((hash, bytes, offset)) = self.unsent.front_mut()
         {
-            let most = self.share.bytes_in(now - self.spent_until).max(MIN_COST_BYTES);
+            let most = self.share.bytes_in(now - *spent_until).max(MIN_COST_BYTES);
             let piece = bytes.slice(*offset..bytes.len().min(*offset + most));
-            self.spent_until += self.share.time_for(piece.len().max(MIN_COST_BYTES));
+            *spent_until += self.share.time_for(piece.len().max(MIN_COST_BYTES));
             let start = std::mem::replace(offset, *offset + piece.len());
             pieces.push(Piece { height, offset: start as u32, bytes: piece });
             if *offset == bytes.len() {
@@ -152,26 +155,50 @@ struct Inbox {
     partial: Vec<u8>,
     demands: BTreeMap<Hash, Demand>,
     cost_bytes: usize,
-    earned_at: Option<Instant>,
 }
 
 /// The other replicas' demands. Every replica keeps them, since a proposal may name them, and it may lead next.
 pub(super) struct Demands {
     share: Share,
     inboxes: Vec<Inbox>,
+    /// Up to when each replica has spent its share, this one too.
+    pub spent_until: Vec<Instant>,
 }
 
 impl Demands {
-    pub fn new(cluster: &Cluster) -> Self {
+    pub fn new(cluster: &Cluster, now: Instant) -> Self {
         Self {
             share: Share::of(cluster),
             inboxes: cluster.replicas.iter().map(|_| Inbox::default()).collect(),
+            spent_until: vec![now.checked_sub(10 * SLACK).unwrap_or(now); cluster.replicas.len()],
         }
+    }
+
+    /// Charges a leader for a final entry that nobody has vouched for.
+    pub fn charge(&mut self, leader: usize, cost: usize, now: Instant) {
+        let spent_until = self.spent_until[leader].max(now) + self.share.time_for(cost);
+        self.spent_until[leader] = spent_until.min(now + 2 * KEPT_TIME);
+    }
+
+    /// How many bytes of stray entries this leader can afford.
+    pub fn credit_bytes(&self, leader: usize, now: Instant) -> usize {
+        self.share.bytes_in(now + CREDIT - self.spent_until[leader].max(now))
+    }
+
+    pub fn is_overdrawn(&self, leader: usize, now: Instant) -> bool {
+        self.spent_until[leader] > now + CREDIT * 3 / 2
     }
 
     /// Gives the hash of the entry that this completes.
     pub fn heard(&mut self, place: usize, piece: &Piece, now: Instant) -> Option<Hash> {
-        let (inbox, share) = (&mut self.inboxes[place], self.share);
+        let (inbox, share, spent_until) =
+            (&mut self.inboxes[place], self.share, &mut self.spent_until[place]);
+        // Nobody vouches for a demand that is far beyond its sender's share.
+        if *spent_until > now + KEPT_TIME {
+            return None;
+        }
+        *spent_until = (*spent_until).max(now.checked_sub(10 * SLACK).unwrap_or(now))
+            + share.time_for(piece.bytes.len().max(MIN_COST_BYTES));
         if piece.offset as usize != inbox.partial.len() {
             inbox.partial.clear();
         }
@@ -183,16 +210,13 @@ impl Demands {
         let append = Tagged::read(&mut &inbox.partial[..]).ok()?;
         inbox.partial.clear();
 
-        let (hash, time) = (append.entry_hash(), share.time_for(cost(&append)));
+        let (hash, earned_at) = (append.entry_hash(), *spent_until);
         if !inbox.demands.contains_key(&hash) {
             if inbox.cost_bytes > share.bytes_in(KEPT_TIME) + MAX_ENTRY_BYTES {
                 // Only a liar has this much unmet, or a replica whose leader is about to go.
                 inbox.cost_bytes -= cost(&inbox.demands.pop_first()?.1.append);
                 return None;
             }
-            let earliest = now.checked_sub(time + 10 * SLACK).unwrap_or(now);
-            let earned_at = inbox.earned_at.map_or(earliest, |it| it.max(earliest)) + time;
-            inbox.earned_at = Some(earned_at.min(now + KEPT_TIME + time));
             inbox.cost_bytes += cost(&append);
             inbox.demands.insert(hash, Demand { append, height: piece.height, earned_at });
         }

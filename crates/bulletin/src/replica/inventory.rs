@@ -3,10 +3,16 @@
 //! Writers send each entry to every replica, so **a proposal mostly only names its entries,** and is small whatever its block is.
 //! A small entry reaches the voters about as soon as its proposal, and goes in at once. Large ones beyond what a proposal
 //! carries wait until a quorum holds them, which holds up nothing else.
+//!
+//! An entry that `f + 1` replicas say they hold is **vouched for:** an honest one has admitted it. Any other is *stray,* and comes out
+//! of its leader's own [share](super::demands).
 
 use std::{collections::HashSet, time::Duration};
 
-use super::messages::{Prefix, prefix};
+use super::{
+    budget::MIN_COST_BYTES,
+    messages::{Prefix, prefix},
+};
 use crate::{Cluster, Hash};
 
 pub(super) const SMALL_BYTES: usize = 2 << 10;
@@ -26,13 +32,12 @@ pub(super) fn carried_bytes(cluster: &Cluster, pace: Duration) -> usize {
 pub(super) struct Inventory {
     /// For each replica the newer generation, and the older. So a liar can crowd out only its own word.
     held: Vec<[HashSet<Prefix>; 2]>,
-    /// With the leader, this many make a quorum.
-    enough: usize,
+    max_faulty: usize,
 }
 
 impl Inventory {
     pub fn new(replicas: usize, max_faulty: usize) -> Self {
-        Self { held: vec![Default::default(); replicas], enough: replicas - max_faulty - 1 }
+        Self { held: vec![Default::default(); replicas], max_faulty }
     }
 
     pub fn heard(&mut self, place: usize, entries: &[Prefix]) {
@@ -50,13 +55,34 @@ impl Inventory {
         self.held[place].iter().any(|generation| generation.contains(&prefix(entry)))
     }
 
+    fn has_holders(&self, entry: &Hash, least: usize) -> bool {
+        (0..self.held.len()).filter(|place| self.holds(*place, entry)).nth(least - 1).is_some()
+    }
+
+    pub fn is_vouched_for(&self, entry: &Hash) -> bool {
+        self.has_holders(entry, self.max_faulty + 1)
+    }
+
+    /// Whether a quorum holds it.
+    pub fn is_common(&self, entry: &Hash) -> bool {
+        self.has_holders(entry, self.held.len() - self.max_faulty)
+    }
+
+    /// The entry is final, and nobody has vouched for a second copy.
+    pub fn forget(&mut self, entry: &Hash) {
+        self.held.iter_mut().flatten().for_each(|generation| _ = generation.remove(&prefix(entry)));
+    }
+
     /// Says of one entry after another, by its hash and its length, whether the next block may have it.
-    pub fn doorman(&self, mut carried_bytes: usize) -> impl FnMut(&Hash, usize) -> bool {
+    pub fn doorman(
+        &self,
+        mut carried_bytes: usize,
+        mut stray_bytes: usize,
+    ) -> impl FnMut(&Hash, usize) -> bool {
+        let spend = |left: &mut usize, bytes| left.checked_sub(bytes).inspect(|it| *left = *it).is_some();
         move |entry, bytes| {
-            let holders = || (0..self.held.len()).filter(|place| self.holds(*place, entry)).count();
-            bytes <= SMALL_BYTES
-                || holders() >= self.enough
-                || carried_bytes.checked_sub(bytes).inspect(|left| carried_bytes = *left).is_some()
+            (self.is_vouched_for(entry) || spend(&mut stray_bytes, bytes.max(MIN_COST_BYTES)))
+                && (bytes <= SMALL_BYTES || self.is_common(entry) || spend(&mut carried_bytes, bytes))
         }
     }
 }

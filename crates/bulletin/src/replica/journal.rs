@@ -50,6 +50,8 @@ pub(super) enum Item {
     },
     Block(RawBlock),
     Finalization(Bytes),
+    /// That of a block that we may have voted to finalize.
+    Notarization(Bytes),
 }
 
 impl Item {
@@ -80,6 +82,7 @@ impl Item {
                 block.write(&mut out);
             }
             Self::Finalization(certificate) => out = [&[4], &certificate[..]].concat(),
+            Self::Notarization(certificate) => out = [&[5], &certificate[..]].concat(),
         }
         out.into()
     }
@@ -101,6 +104,7 @@ impl Item {
             2 => Self::Remove { name: bytes },
             3 => Self::Block(RawBlock::read(&mut bytes)?),
             4 => Self::Finalization(bytes),
+            5 => Self::Notarization(bytes),
             _ => return Err(Malformed("the journal has an item of an unknown kind")),
         })
     }
@@ -126,7 +130,7 @@ impl State {
             }
             Item::Remove { name } => drop(self.files.remove(name)),
             Item::Block(block) => self.height = self.height.max(block.height),
-            Item::Finalization(_) => {}
+            Item::Finalization(_) | Item::Notarization(_) => {}
         }
     }
 }

@@ -11,17 +11,14 @@ use tokio::time::Instant;
 use super::{
     ReplicaError,
     bodies::Body,
+    censorship::Watch,
     consensus::Consensus,
-    demands::Demander,
-    inventory::SMALL_BYTES,
     lookout::Situation,
-    messages::{AboutBlock, Beat, Mood, News, Prefix, prefix},
-    rota::{VIEWS_AHEAD, leader_of, term_of},
+    messages::{AboutBlock, Beat, Mood, News},
+    rota::leader_of,
 };
-use crate::{Hash, lock};
+use crate::lock;
 
-/// So that a beat stays small. That is 250,000 a second.
-const MAX_HOLDS: usize = 4_096;
 /// A replica that the others find late for this long says that it is not live, so that its readers leave.
 const LIMPS_AFTER: Duration = Duration::from_millis(150);
 
@@ -29,9 +26,7 @@ pub(super) struct Liaison<'a, S> {
     consensus: &'a Consensus,
     beats: S,
     votes: S,
-    demander: Demander,
-    /// Demanded entries that we have yet to say that we hold.
-    untold: Vec<Prefix>,
+    watch: Watch<'a>,
     /// A bit for each peer that may have missed what we have said that we hold.
     uninformed: u32,
     situation: Situation,
@@ -44,15 +39,19 @@ pub(super) struct Liaison<'a, S> {
 
 impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
     pub fn new(consensus: &'a Consensus, beats: S, votes: S) -> Self {
-        let (now, untold) = (consensus.now(), Vec::new());
-        let situation = Situation { term: 0, mood: Mood::Working, rest: Duration::ZERO, demanded_at: None };
-        let demander = Demander::new(&consensus.node.cluster, now);
+        let now = consensus.now();
+        let situation = Situation {
+            term: 0,
+            mood: Mood::Working,
+            rest: Duration::ZERO,
+            demanded_at: None,
+            is_unfair: false,
+        };
         Self {
             consensus,
             beats,
             votes,
-            demander,
-            untold,
+            watch: Watch::new(consensus),
             uninformed: 0,
             situation,
             beat_at: now,
@@ -89,17 +88,10 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
     }
 
     fn take(&mut self, place: usize, news: &News) {
-        let (Consensus { node, demands, inventory, lookout, leaps, offered, .. }, now) =
-            (self.consensus, self.consensus.now());
-        lock(inventory).heard(place, &news.holds);
+        let (Consensus { node, lookout, leaps, .. }, now) = (self.consensus, self.consensus.now());
+        self.watch.heard(place, news);
         if lock(lookout).heard(place, news.beat, now) {
             self.repeat(place);
-        }
-        for piece in &news.pieces {
-            if let Some(hash) = lock(demands).heard(place, piece, now) {
-                self.untold.extend((self.untold.len() < MAX_HOLDS).then(|| prefix(&hash)));
-                offered.notify_waiters();
-            }
         }
         let now_ms = node.now_ms();
         if news.time_ms.abs_diff(now_ms) <= 2 * node.config.timing().max_clock_skew_ms {
@@ -122,19 +114,11 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
         }
     }
 
-    /// If our log lags, what we hold may long be final. If we are cut off, what we send is lost.
-    fn may_demand(&self) -> bool {
-        let lookout = lock(&self.consensus.lookout);
-        !lookout.is_excused() && lookout.final_view() <= self.consensus.node.logged_view() + VIEWS_AHEAD
-    }
-
     fn look(&mut self) {
         let (Consensus { node, rota, lookout, .. }, now) = (self.consensus, self.consensus.now());
         let (term, rest) = (*rota.term.borrow(), node.admission.rest());
-        let (demanded_at, has_work) = {
-            let pool = lock(&node.pool);
-            (self.demander.owed_from(&pool), pool.wants_block(&HashSet::new()))
-        };
+        let (demanded_at, is_unfair) = self.watch.verdict(term);
+        let has_work = lock(&node.pool).wants_block(&HashSet::new());
         let mood = match rest {
             None => Mood::Restless,
             Some(_) if has_work || node.is_awake() => Mood::Working,
@@ -145,7 +129,7 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
             tracing::info!(term, leader = name(term), "a term begins");
             metrics::gauge!("bulletin_term").set(term as f64);
         }
-        self.situation = Situation { term, mood, rest: rest.unwrap_or_default(), demanded_at };
+        self.situation = Situation { term, mood, rest: rest.unwrap_or_default(), demanded_at, is_unfair };
         let verdict = lock(lookout).look(self.situation, now);
         let given_up = verdict.map_or(0, |_| term);
         rota.given_up.send_if_modified(|it| std::mem::replace(it, given_up) != given_up);
@@ -161,11 +145,8 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
 
     fn beat(&mut self, beats: Vec<(usize, Beat)>, now: Instant) {
         let consensus @ Consensus { node, keys, journal, bodies, lookout, .. } = self.consensus;
-        let (limits, peers) = {
-            let lookout = lock(lookout);
-            metrics::gauge!("bulletin_timeout_stretch").set(lookout.stretch());
-            ((lookout.echo_limit(), lookout.block_limit()), lookout.nearest(now))
-        };
+        metrics::gauge!("bulletin_timeout_stretch").set(lock(lookout).stretch());
+        let peers = lock(lookout).nearest(now);
         if !lock(lookout).is_opposed(consensus.me, now) {
             self.sound_at = now;
         } else if now - self.sound_at > LIMPS_AFTER {
@@ -187,26 +168,14 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
             return;
         }
 
-        if !self.may_demand() {
-            self.demander = Demander::new(&node.cluster, now);
-        }
-        let (pieces, mut holds) = {
-            let mut pool = lock(&node.pool);
-            lock(&consensus.demands).forget_the_met(&pool);
-            // Entries that cause no block wait for one that comes anyway.
-            let rest = if pool.wants_block(&HashSet::new()) { Duration::ZERO } else { self.situation.rest };
-            self.demander.watch(&mut pool, || proposed(consensus), (limits.0 + rest, limits.1), now);
-            let (pieces, sent) = self.demander.pieces(&pool, node.log.height(), now);
-            (pieces, sent.iter().map(prefix).chain(pool.take_untold(MAX_HOLDS)).collect::<Vec<_>>())
-        };
-        holds.append(&mut self.untold);
+        let (holds, pieces) = self.watch.news(self.situation.rest);
         let time_ms = consensus.believed_time_ms(node.log.certified().map_or(0, |it| it.header.timestamp_ms));
         // They wait for the disk as votes do, so a replica whose disk is slow is late.
         for (place, beat) in beats {
             let mut news =
                 News { beat, time_ms: time_ms.unwrap_or(0), holds: holds.clone(), pieces: pieces.clone() };
             if self.uninformed >> place & 1 == 1 {
-                news.holds.extend(lock(&node.pool).longer_than(SMALL_BYTES).take(MAX_HOLDS));
+                news.holds.extend(self.watch.large_entries());
             }
             self.beats.send(Recipients::One(keys[place].clone()), news.encode(), true);
         }
@@ -217,16 +186,6 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
 
 fn place_of(consensus: &Consensus, peer: &PublicKey) -> Option<usize> {
     consensus.keys.iter().position(|key| key == peer).filter(|place| *place != consensus.me)
-}
-
-/// The entries that this term's leader has proposed, and that are not final yet.
-fn proposed(consensus: &Consensus) -> HashSet<Hash> {
-    let last = lock(&consensus.last_block).clone();
-    let last = last.filter(|(_, view, _)| term_of(*view) == *consensus.rota.term.borrow());
-    let entries = last.and_then(|(.., last)| {
-        lock(&consensus.bodies).entries_up_to(last.hash, last.block.height, consensus.node.log.height()).ok()
-    });
-    entries.unwrap_or_default()
 }
 
 /// Takes outlines, and answers those who want a block, until the channel closes.

@@ -76,6 +76,8 @@ pub(super) struct Situation {
     pub rest: Duration,
     /// Since when the leader has owed the oldest of our demands.
     pub demanded_at: Option<Instant>,
+    /// It has overdrawn its own share, or missed its [quota](super::quota).
+    pub is_unfair: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -195,7 +197,8 @@ impl Lookout {
         self.keep_time(situation, now);
         let (leader, limit) = (leader_of(self.term, self.max_faulty), self.block_limit());
         let owed_from = situation.demanded_at.into_iter().fold(self.block_owed_from, Instant::min);
-        self.is_overdue = now - owed_from.max(self.term_began).max(self.excused_at) > limit;
+        self.is_overdue =
+            situation.is_unfair || now - owed_from.max(self.term_began).max(self.excused_at) > limit;
         let late = (0..self.peers.len()).filter(|place| self.is_late(*place, now));
         let objections = late.fold(u32::from(self.is_overdue) << leader, |all, place| all | 1 << place);
         let before = self.peers[self.me].beat;

@@ -1,7 +1,7 @@
 //! What this replica has lately heard from the others' engines. It guides waiting only, and no vote for a block.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     num::NonZeroUsize,
     sync::{Arc, Mutex},
 };
@@ -36,12 +36,14 @@ impl Peers {
 
     /// Notes who sends on this channel.
     pub fn listen<R>(&self, receiver: R) -> Listener<R> {
-        Listener { receiver, peers: self.clone() }
+        Listener { first: VecDeque::new(), receiver, peers: self.clone() }
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Listener<R> {
+    /// These come before all others.
+    pub first: VecDeque<Message<PublicKey>>,
     receiver: R,
     peers: Peers,
 }
@@ -51,6 +53,9 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Listener<R> {
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        if let Some(message) = self.first.pop_front() {
+            return Ok(message);
+        }
         let (sender, bytes) = self.receiver.recv().await?;
         self.peers.with(&sender, |peer| peer.heard_at = Some(self.peers.timer.now()));
         Ok((sender, bytes))

@@ -24,8 +24,8 @@ use futures::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{node::Node, proposer::MAX_PROPOSAL_AGE_MS, witnesses};
-use crate::block::Header;
+use super::{node::Node, proposer::MAX_PROPOSAL_AGE_MS, status::TELL_AFTER, witnesses};
+use crate::{block::Header, lock};
 
 const ASK_EVERY: Duration = Duration::from_millis(50);
 /// Present once this disk has been voted from, in the volume whose folder it is in.
@@ -117,6 +117,25 @@ pub(super) async fn announce_the_log(node: &Node, mut certificates: impl Sender)
         if let Some(newest) = newest.filter(|it| node.left_view.load(Ordering::Acquire) < it.view().get()) {
             certificates.send(Recipients::All, Certificate::Finalization(newest).encode(), true);
         }
+    }
+}
+
+/// Tells the operator while the log stands still short of a block that the replica was shown. It builds on no earlier one.
+pub(super) async fn tell_of_a_lacked_block(node: &Node) -> Infallible {
+    loop {
+        let height = node.log.height();
+        let stands_still = timeout(TELL_AFTER, node.log.reached(height + 1)).await.is_err();
+        let (floor, shown) =
+            (node.floor().filter(|it| it.view().get() > node.logged_view()), lock(&node.shown).clone());
+        let lacked = floor.filter(|it| stands_still && it.proposal.payload.0 != node.log.last().1).and(shown);
+        let words = lacked.map(|(_, header, from)| {
+            let block = header.map_or("a later block".into(), |it| format!("block {}", it.height));
+            format!("Its log ends at block {height}, but {from} has proved {block} final, and nobody hands that over.")
+        });
+        if std::mem::replace(&mut *lock(&node.status.lacked), words.clone()) != words {
+            words.inspect(|words| tracing::warn!("this replica cannot go on. {words}"));
+        }
+        sleep(ASK_EVERY).await;
     }
 }
 

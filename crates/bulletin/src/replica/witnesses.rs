@@ -1,6 +1,6 @@
 //! How a starting replica learns that its log has every confirmed block. **Silence is never a no.**
 //!
-//! A quorum of replicas must show their newest certificates, and a threshold of each committee must have nothing beyond its log. Since
+//! A quorum of replicas must show their newest certificates and [what lies beyond](super::notarized), and a threshold of each committee must have nothing beyond its log. Since
 //! any of them may have started from an old disk too, it also takes one of these:
 //!
 //! - In each committee, more of those members have caught up than a quorum can leave out. One of them has confirmed the last block.
@@ -21,11 +21,13 @@ use tokio::{
 use super::{
     members::{ANSWER_LIFETIME, Claims, Word},
     node::Node,
+    notarized,
     status::Wait,
     waiver::Waiver,
 };
 use crate::{
     Committee,
+    block::Header,
     poll::{Asker, Heard},
 };
 
@@ -38,14 +40,21 @@ pub(super) async fn hear(node: &Node) {
     let (replicas, began) = (&node.cluster.replicas, Instant::now());
     let (output, mut heard) = mpsc::channel(replicas.len());
     let askers = Vec::from_iter((0..replicas.len()).map(|it| Asker::new(&node.cluster, it, output.clone())));
-    let ask = async |replica: usize, pause| {
+    let ask = async |replica: usize, pause, before: Option<Option<Header>>| {
         sleep(pause).await;
         let asked = began.elapsed();
-        let answer = timeout(ANSWER_LIFETIME, node.note_head_of(&replicas[replica])).await;
-        (replica, matches!(answer, Ok(Ok(_))).then_some(asked))
+        let answer = async {
+            let head = node.note_head_of(&replicas[replica]).await.ok()?;
+            // While its log grows they are others each time, and it will soon have their certificates.
+            if before.is_none_or(|before| before == head) {
+                notarized::ask(node, &replicas[replica]).await.ok()?;
+            }
+            Some(head)
+        };
+        (replica, asked, timeout(ANSWER_LIFETIME, answer).await.ok().flatten())
     };
     let others = || (0..replicas.len()).filter(|replica| Some(*replica) != node.me);
-    let mut heads = FuturesUnordered::from_iter(others().map(|replica| ask(replica, Duration::ZERO)));
+    let mut heads = FuturesUnordered::from_iter(others().map(|replica| ask(replica, Duration::ZERO, None)));
 
     let (mut claims, mut answered) = (Claims::default(), vec![None; replicas.len()]);
     let (mut waiver, mut wait, mut ticks) = (Waiver::default(), Wait::new(&node.status), interval(ASK_EVERY));
@@ -57,9 +66,9 @@ pub(super) async fn hear(node: &Node) {
             Some(Heard { poll, answers, .. }) = heard.recv() => {
                 news = poll.checked_sub(1).map(Duration::from_millis).zip(answers);
             }
-            Some((replica, asked)) = heads.next() => {
-                answered[replica] = answered[replica].max(asked);
-                heads.push(ask(replica, ASK_EVERY));
+            Some((replica, asked, head)) = heads.next() => {
+                answered[replica] = answered[replica].max(head.map(|_| asked));
+                heads.push(ask(replica, ASK_EVERY, head));
             }
             _ = ticks.tick() => {
                 // A poll's number tells its time, and 0 stands for no poll.

@@ -14,8 +14,8 @@ use crate::{
 const LIAR: usize = 0;
 /// That is 1,000 small entries a second.
 const BYTES_PER_S: u32 = 256_000;
-/// Two fifths of a second of the budget, one entry that was saved up for, and a quarter of a second.
-const MAX_BLOCK_BYTES: usize = 102_400 + MAX_ENTRY_BYTES + 12 + 64_000;
+/// Two fifths of a second of the budget, one entry that was saved up for, and a quarter of a second of one leader's share.
+const MAX_BLOCK_BYTES: usize = 102_400 + MAX_ENTRY_BYTES + 12 + 16_000;
 
 fn cost(entry: &[u8]) -> usize {
     (entry.len() + 12).max(256)
@@ -90,12 +90,12 @@ async fn an_overfull_block_never_becomes_final() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_leader_gets_no_more_than_the_budget_with_small_entries_or_with_large_ones() {
+async fn a_leader_gets_no_more_than_its_share_with_small_entries_or_with_large_ones() {
     let passed_bytes = async |times, junk_bytes| {
         let (log, seconds) = flood(testnet(times, false), junk_bytes).await;
         let junk = log.iter().flat_map(|block| &block.entries).filter(|entry| is_junk(entry));
         let junk: usize = junk.map(|entry| cost(entry)).sum();
-        let allowed = MAX_BLOCK_BYTES + (seconds * f64::from(BYTES_PER_S)) as usize;
+        let allowed = MAX_BLOCK_BYTES + (seconds * f64::from(BYTES_PER_S) / 4.0) as usize;
         assert!(junk <= allowed, "{junk} bytes in {seconds} s");
         junk
     };

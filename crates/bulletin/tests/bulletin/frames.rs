@@ -10,6 +10,8 @@ pub const HELLO: u8 = 0x01;
 pub const APPEND: u8 = 0x02;
 pub const ASK_HEAD: u8 = 0x03;
 pub const FOLLOW: u8 = 0x04;
+pub const ASK_NOTARIZED: u8 = 0x14;
+pub const NOTARIZED: u8 = 0x94;
 pub const RECORD: u8 = 0x81;
 pub const HEAD: u8 = 0x82;
 pub const FINAL: u8 = 0x83;
@@ -53,6 +55,12 @@ pub fn sign_head(head: &mut [u8], namespace: &[u8; 32], challenge: &[u8], key: &
     let hash = head.get(HEADER_AT..HEADER_AT + 80).map(hash).unwrap_or_default();
     let message = [b"\x31bulletin/v1/", &namespace[..], b"_HEAD", challenge, &head[1..2], &hash].concat();
     head[2..HEADER_AT].copy_from_slice(&SigningKey::from_bytes(key).sign(&message).to_bytes());
+}
+
+/// What the replica with this secret key answers if it has no notarized block. `asked` is the request without its kind.
+pub fn nothing_notarized(namespace: &[u8; 32], asked: &[u8], key: &[u8; 32]) -> Vec<u8> {
+    let message = [b"\x36bulletin/v1/", &namespace[..], b"_NOTARIZED", asked].concat();
+    [&[NOTARIZED][..], &SigningKey::from_bytes(key).sign(&message).to_bytes()].concat()
 }
 
 /// An unsigned head, of a block with this height and timestamp that these four keys certify.

@@ -6,7 +6,7 @@ use bulletin::Voter;
 use tokio::{net::TcpStream, time::sleep};
 
 use crate::{
-    frames::{self, ASK_HEAD, HEAD},
+    frames::{self, ASK_HEAD, ASK_NOTARIZED, HEAD},
     load::until_voting,
     testnet::{Testnet, relay},
 };
@@ -21,9 +21,15 @@ async fn show(
     mut head: Vec<u8>,
 ) -> io::Result<()> {
     loop {
-        if let [ASK_HEAD, challenge @ ..] = &frames::receive(&mut client).await?[..] {
-            frames::sign_head(&mut head, &namespace, challenge, &key);
-            frames::send(&mut client, &head).await?;
+        match &frames::receive(&mut client).await?[..] {
+            [ASK_HEAD, challenge @ ..] => {
+                frames::sign_head(&mut head, &namespace, challenge, &key);
+                frames::send(&mut client, &head).await?;
+            }
+            [ASK_NOTARIZED, asked @ ..] => {
+                frames::send(&mut client, &frames::nothing_notarized(&namespace, asked, &key)).await?;
+            }
+            _ => {}
         }
     }
 }

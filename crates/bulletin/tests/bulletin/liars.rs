@@ -251,11 +251,11 @@ async fn a_wiped_replica_that_cannot_catch_up_does_not_vote() {
     load.check(&net).await;
 }
 
-/// No client reaches the liar, so its blocks are empty. Its clock is slow, so it takes every other leader's block for
-/// one from the future, and gives it no vote. While another replica is away, the log grows and holds no entry.
+/// No client reaches the liar and it can afford no demand, so its blocks are empty. Its clock is slow, so it takes every other
+/// leader's block for one from the future, and gives it no vote. While another replica is away, the log grows and holds no entry.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_become_final() {
-    // The liar then leads every other view, so its blocks come too often for a standstill.
+    // The liar then leads every other term, so its blocks come too often for a standstill.
     let mut net = Testnet::new(4);
     net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
     net.start_all();
@@ -266,10 +266,16 @@ async fn a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_beco
     net.kill(1);
     net.setups[1].config.client_listen = Some(elsewhere.address(0));
     net.setups[1].clock_skew_ms = -5_000;
+    net.setups[1].cluster.bytes_per_s = 1.try_into().unwrap();
     net.start(1);
     until_voting(&net, 1, 2).await;
     let load = Load::start(&net.cluster).await;
     net.kill(2);
+    // That is beyond all that the honest leader had in flight.
+    let away_from = net.cluster.certified_height().await.unwrap() + 30;
+    until("the liar's blocks", || load.height() >= away_from + 10).await;
+    let grown = read(net.cluster.clone(), away_from + 10).await.split_off(away_from as usize);
+    assert!(grown.iter().all(|block| block.entries.is_empty()), "the liar is not the only one to lead");
     net.start(2);
     until_voting(&net, 2, 2).await;
     load.flows(10).await;
@@ -304,6 +310,18 @@ async fn a_restarted_replica_votes_again_although_a_liar_shows_it_final_blocks_t
     until_voting(&net, 3, 2).await;
     load.flows(10).await;
     load.check(&net).await;
+}
+
+/// Replica 0 is gone for good, but for its heads.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_was_shown_a_block_which_nobody_has_says_so() {
+    let mut net = Testnet::new(4);
+    let (namespace, keys) = (net.cluster.namespace, [0, 1, 2, 3].map(|index| net.setups[index].key));
+    net.setups[3].cluster.replicas[0].client_address =
+        relay::listen(move |client| boast(client, namespace, keys));
+    net.start(3);
+    let says_so = |line: &str| line.contains("ends at block 0, but b0 has proved block 1");
+    until("its reason", || net.log(3).lines().any(says_so)).await;
 }
 
 /// Two processes hold replica 0's key. One talks to replicas 1 and 2, the other to replica 3, so in

@@ -89,18 +89,22 @@ async fn a_replica_that_lacks_blocks_does_not_wait_for_a_lost_peer() {
     load.check(&net).await;
 }
 
-/// The second leader's blocks reach only the first, which builds on them early. Such a block fails with its parent.
+/// The leader's blocks reach only the next leader, which votes for them and finds no fault with it. It must not build on them.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn across_regions_a_leader_that_shows_its_blocks_only_to_the_next_cannot_spoil_all_of_that_ones() {
     let (mut net, to_the_voters) = (Testnet::new(4), Route::new(0));
-    divert(&mut net, |a, b| (a.min(b) == 1).then(|| to_the_voters.clone()));
+    divert(&mut net, |a, b| (a.min(b) == 0 && a.max(b) > 1).then(|| to_the_voters.clone()));
     net.setups.iter_mut().for_each(|setup| setup.config.preset = Preset::Regions);
     net.start_all();
     let load = Load::start(&net.cluster).await;
-    // Leaders propose early only after a run of views without a failure.
     load.flows(100).await;
     to_the_voters.cut(true);
-    load.flows(10).await;
+    // That is more than it can have in flight.
+    load.flows(40).await;
+    assert!(
+        net.log(1).lines().any(|it| it.contains("a term begins") && it.contains("b1")),
+        "the next never led"
+    );
     to_the_voters.cut(false);
     load.check(&net).await;
 }

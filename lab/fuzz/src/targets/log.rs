@@ -49,7 +49,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     });
     let export = fs::read(file).unwrap();
     let frames = fuzzing::frames(&export[64..]).into_iter().map(|frame| tagged(1, frame));
-    frames.chain([tagged(0, &export), tagged(2, &cut_file(&export))]).collect()
+    let messages = fuzzing::messages().into_iter().map(|message| tagged(3, message));
+    frames.chain(messages).chain([tagged(0, &export), tagged(2, &cut_file(&export))]).collect()
 }
 
 /// Its cut is all zeros, and has no replicas and no signatures.
@@ -66,6 +67,7 @@ pub fn run(input: &[u8]) {
             }
         }
         [1, bytes @ ..] => fuzzing::parse(&CLUSTER, bytes),
+        [3, bytes @ ..] => fuzzing::hear(&CLUSTER, bytes),
         [2, bytes @ ..] => {
             let file = tempfile::NamedTempFile::new_in(scratch()).unwrap();
             fs::write(&file, bytes).unwrap();

@@ -7,7 +7,7 @@ use super::{
     clock::elapsed,
     figures::ceremony,
     net::{Fault, Lie},
-    world::{Backup, Layout, THIN_BYTES_PER_S, World, ms, play},
+    world::{Backup, Layout, PROVIDERS, THIN_BYTES_PER_S, World, ms, play},
 };
 use crate::{Class, Preset, lock};
 
@@ -64,8 +64,10 @@ fn chaos(seed: u64) {
     println!("seed {seed}");
     play(seed, layout, async |world| {
         world.rate = 50;
+        let twins = Lie::Equivocates { dupes: world.rng.r#gen() };
         for _ in 0..world.rng.gen_range(0..=world.max_faulty()) {
-            let lie = [Lie::Censors, Lie::Dawdles, Lie::Sabotages, Lie::Withholds][world.rng.gen_range(0..4)];
+            let lie = [Lie::Censors, Lie::Dawdles, Lie::Sabotages, Lie::Withholds, twins, twins]
+                [world.rng.gen_range(0..6)];
             let liar = world.rng.gen_range(0..3);
             println!("replica {liar} {lie:?}");
             world.fault(liar, |it| it.lie = Some(lie));
@@ -111,6 +113,31 @@ fn power_cuts_under_a_heavy_load_take_back_no_vote_and_no_block() {
             assert!(sections.len() <= 3 && sections[0] > 2, "the journal has the sections {sections:?}");
         }
     });
+}
+
+/// Every other disk goes back to before those blocks. Either all start together, or that voter has run on.
+#[test]
+fn final_blocks_outlive_all_disks_but_that_of_a_voter_without_their_certificates() {
+    for (replicas, voter, restarts) in [(4, 1, true), (4, 2, false), (7, 0, true), (7, 5, true)] {
+        play(0, Layout { replicas, ..PROVIDERS }, async |world| {
+            let others = (0..replicas).filter(|place| *place != voter);
+            let backups = Vec::from_iter(others.map(|place| (place, world.back_up(place))));
+            world.run(ms(1_000)).await;
+            world.fault(voter, |it| (it.misses_finality, it.reads_from) = (true, ms(100_000)));
+            while world.finals_without_certificates(voter) < 13 {
+                world.run(ms(5)).await;
+            }
+            let (height, hash) = world.tip();
+            (0..replicas).filter(|it| restarts || *it != voter).for_each(|place| world.cut_power(place));
+            world.run(ms(600)).await;
+            world.fault(voter, |it| *it = Fault::default());
+            backups.into_iter().for_each(|(place, backup)| world.restore(place, backup));
+            (0..replicas).filter(|it| restarts || *it != voter).for_each(|place| world.start(place));
+            world.drain(ms(20_000)).await;
+            world.run(ms(2_000)).await;
+            assert!(world.log(3)[height as usize - 1].hash == hash, "a final block is gone from the log");
+        });
+    }
 }
 
 /// `SEEDS=FROM..TO` plays others.

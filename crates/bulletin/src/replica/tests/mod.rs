@@ -5,5 +5,7 @@ mod clock;
 mod disk;
 mod figures;
 mod leaders;
+mod liars;
+mod lies;
 mod net;
 mod world;

@@ -24,19 +24,20 @@ use commonware_utils::{NZUsize, channel::ring, ordered::Set};
 use rand::{Rng, rngs::StdRng};
 use tokio::sync::mpsc;
 
-use super::clock::{Processor, elapsed};
+pub use super::lies::Lie;
+use super::{
+    clock::{Processor, elapsed},
+    lies::Liars,
+};
 use crate::{
     lock,
-    replica::{
-        consensus::Links,
-        messages::{Beat, News},
-        rota::term_of,
-    },
+    replica::{consensus::Links, messages::News, rota::term_of},
 };
 
-const VOTES: usize = 0;
-const BLOCKS: usize = 3;
-const BEATS: usize = 4;
+pub const VOTES: usize = 0;
+const CERTIFICATES: usize = 1;
+pub const BLOCKS: usize = 3;
+pub const BEATS: usize = 4;
 /// Between east, west, Europe, Asia and south, as in the lab's `--network providers`.
 const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [2, 70, 90, 170, 120],
@@ -48,20 +49,6 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 /// What a message costs beside its bytes.
 const OVERHEAD_BYTES: usize = 100;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lie {
-    /// It takes entries neither from writers nor from demands.
-    Censors,
-    /// It takes only those that are demanded.
-    Dawdles,
-    /// It objects to every leader, claims to have given up, says that it holds nothing, and casts no vote.
-    Sabotages,
-    /// It only objects.
-    Objects,
-    /// It sends its blocks to nobody.
-    Withholds,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Fault {
     /// Added to all that it sends and gets.
@@ -71,6 +58,8 @@ pub struct Fault {
     pub mute_until: Duration,
     /// Its links are down, and messages are lost.
     pub is_cut_off: bool,
+    /// It gets no vote to finalize, and no finality certificate.
+    pub misses_finality: bool,
     /// Until then its reader gets nothing.
     pub reads_from: Duration,
     pub lie: Option<Lie>,
@@ -97,6 +86,7 @@ pub struct Net {
     pub bytes_per_s: u32,
     pub largest_message_bytes: usize,
     pub rng: StdRng,
+    pub liars: Liars,
     /// When the last message on each link arrives.
     arrivals: BTreeMap<(usize, usize), Duration>,
 }
@@ -122,6 +112,7 @@ impl Net {
             bytes_per_s: 125_000_000,
             largest_message_bytes: 0,
             rng,
+            liars: Liars::default(),
             arrivals: BTreeMap::new(),
         }
     }
@@ -144,7 +135,16 @@ impl Net {
                 println!("{:?}: replica {from} objects to {objections:03b}", elapsed());
             }
         }
-        let Some(bytes) = self.lie(from, to, channel, bytes) else { return };
+        // Of votes and of certificates, that is the third kind.
+        if self.ports[to].fault.misses_finality && channel <= CERTIFICATES && bytes[0] == 2 {
+            return;
+        }
+        for bytes in self.liars.forge(&self.ports, from, to, channel, bytes) {
+            self.carry(from, to, channel, bytes);
+        }
+    }
+
+    fn carry(&mut self, from: usize, to: usize, channel: usize, bytes: Bytes) {
         let port = &mut self.ports[from];
         port.sent_bytes += bytes.len() + OVERHEAD_BYTES;
         self.largest_message_bytes = self.largest_message_bytes.max(bytes.len());
@@ -186,25 +186,6 @@ impl Net {
             Vote::Finalize(_) => *finalized = true,
         }
         assert!(!(*gave_up && *finalized), "replica {from} both gave up and finalized view {view}");
-    }
-
-    fn lie(&self, from: usize, to: usize, channel: usize, bytes: Bytes) -> Option<Bytes> {
-        let news = || News::decode(bytes.clone()).unwrap();
-        match (self.ports[from].fault.lie, self.ports[to].fault.lie, channel) {
-            (Some(Lie::Sabotages), _, BEATS) => {
-                let mut news = news();
-                let view = self.ports[to].votes.last_key_value().map_or(0, |(view, _)| *view);
-                (news.beat.objections, news.beat.given_up, news.holds) = (u32::MAX, view + 100, Vec::new());
-                Some(news.encode())
-            }
-            (Some(Lie::Objects), _, BEATS) => {
-                let news = news();
-                Some(News { beat: Beat { objections: u32::MAX, ..news.beat }, ..news }.encode())
-            }
-            (Some(Lie::Sabotages), ..) | (Some(Lie::Withholds), _, BLOCKS) => None,
-            (_, Some(Lie::Censors), BEATS) => Some(News { pieces: Vec::new(), ..news() }.encode()),
-            _ => Some(bytes),
-        }
     }
 }
 
@@ -286,7 +267,7 @@ impl Receiver for Inbox {
     }
 }
 
-/// No replica here signs anything false, so only one that has voted in a standstill from an old disk may be banned.
+/// Only a replica that signs two blocks may be banned, or one that has voted in a standstill from an old disk.
 #[derive(Clone)]
 pub struct Bans(Arc<Mutex<Net>>, Arc<Mutex<Vec<ring::Sender<Set<PublicKey>>>>>);
 
@@ -296,7 +277,11 @@ impl Blocker for Bans {
     fn block(&mut self, peer: PublicKey) -> Feedback {
         let net = lock(&self.0);
         let place = net.keys.iter().position(|key| *key == peer).unwrap();
-        assert!(net.ports[place].counts_as_faulty, "the engine has banned replica {place}");
+        let Port { counts_as_faulty, fault, .. } = &net.ports[place];
+        assert!(
+            *counts_as_faulty || matches!(fault.lie, Some(Lie::Equivocates { .. })),
+            "the engine has banned replica {place}"
+        );
         Feedback::Ok
     }
 

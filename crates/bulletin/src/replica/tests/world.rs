@@ -26,8 +26,10 @@ use crate::{
     block::Tagged,
     lock,
     replica::{
+        budget::cost,
         consensus,
         node::Node,
+        notarized,
         pool::{Pool, Waiter},
         rota::{leader_of, term_of},
         runtime::Runtime,
@@ -42,6 +44,8 @@ pub const fn ms(millis: u64) -> Duration {
 
 /// What the guide's commands give 100 signers on links of 100 Mbit/s.
 pub const THIN_BYTES_PER_S: u32 = 540_000;
+
+const JUNK: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]
 pub struct Layout {
@@ -116,13 +120,10 @@ impl World {
         let processors = keys.iter().map(|_| Processor::new(agenda.clone())).collect();
         let (has_regions, lots) = (layout.preset == Preset::Regions, StdRng::seed_from_u64(rng.r#gen()));
         let platter = |_| Arc::new(Mutex::new(Platter { sync_time: ms(1), ..Platter::default() }));
+        let mut net = Net::new(cluster.public_keys().unwrap(), processors, has_regions, lots);
+        net.liars.learn(&cluster, &keys);
         Self {
-            net: Arc::new(Mutex::new(Net::new(
-                cluster.public_keys().unwrap(),
-                processors,
-                has_regions,
-                lots,
-            ))),
+            net: Arc::new(Mutex::new(net)),
             platters: keys.iter().map(platter).collect(),
             rate: 200,
             nodes: Arc::new(Mutex::new(vec![None; keys.len()])),
@@ -232,6 +233,25 @@ impl World {
         self.write_at(elapsed(), region, bytes, class, to.into_iter().collect());
     }
 
+    /// A friend of the liars hands these replicas an entry, once. Nobody waits for it.
+    pub fn flood(&mut self, bytes: usize, admitted: Admitted, to: impl IntoIterator<Item = usize>) {
+        let mut entry = self.rng.r#gen::<[u8; 8]>().to_vec();
+        entry.resize(bytes, 0);
+        let (append, waiter) = (Tagged { tag: JUNK, entry: entry.into() }, mpsc::channel(1).0);
+        for (node, _) in to.into_iter().filter_map(|place| lock(&self.nodes)[place].clone()) {
+            let _ = lock(&node.pool).insert(append.entry_hash(), &append, admitted, &waiter);
+            node.arrived.notify_waiters();
+        }
+    }
+
+    /// What the final entries of [`Self::flood`] have cost, by this replica's log.
+    pub fn junk_bytes(&self, place: usize) -> usize {
+        self.log(place)
+            .iter()
+            .map(|it| it.block.appends().filter(|it| it.tag == JUNK).map(|it| cost(&it)).sum::<usize>())
+            .sum()
+    }
+
     fn write_at(&mut self, at: Duration, region: usize, bytes: usize, class: Class, to: Vec<usize>) {
         let mut record = lock(&self.record);
         let tag = record.sent.len() as u64;
@@ -306,6 +326,21 @@ impl World {
 
     pub fn leaders(&self) -> Vec<usize> {
         self.terms().into_iter().map(|term| leader_of(term, self.max_faulty())).collect()
+    }
+
+    /// How many blocks that others have served this replica has voted to finalize, beyond those that it serves itself.
+    pub fn finals_without_certificates(&self, place: usize) -> usize {
+        let (record, net) = (lock(&self.record), lock(&self.net));
+        let later = record.blocks.range(record.served[&place] + 1..).map(|(_, (.., view))| view);
+        later
+            .take_while(|view| net.ports[place].votes.get(view).is_some_and(|(.., has_voted)| *has_voted))
+            .count()
+    }
+
+    pub fn log(&self, place: usize) -> Vec<crate::Record> {
+        let (node, _) = lock(&self.nodes)[place].clone().unwrap();
+        node.log.flush().unwrap();
+        (1..=node.log.height()).map(|height| node.log.record(height).unwrap()).collect()
     }
 
     /// The newest block that has been served.
@@ -423,6 +458,9 @@ async fn wait_until_safe(node: &Node, nodes: &Nodes, net: &Mutex<Net>) {
             seen = (height, elapsed());
         }
         if node.log.height() >= height && elapsed() > seen.1 + 3 * ms(timing.view_timeout_ms) {
+            for (notarization, body) in others.iter().flat_map(|it| notarized::chain(it)) {
+                notarized::keep(node, notarization, body);
+            }
             let port = &mut lock(net).ports[node.me.unwrap()];
             port.counts_as_faulty |= port.has_forgotten;
             port.votes.retain(|_, _| !port.has_forgotten);
