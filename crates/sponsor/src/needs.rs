@@ -61,6 +61,22 @@ pub(crate) fn anchor_at_own_spends(
     Ok(())
 }
 
+/// The transaction of the vault that is this one's only child, if that has a single descendant. Only a reorganisation does that.
+pub(crate) fn only_child<'a>(
+    state: &'a State,
+    need: &Need,
+    node: &mut impl Node,
+) -> Result<Option<Need<'a>>, Error> {
+    let [(txid, entry @ MempoolEntry { descendant_count: 2, .. })] = &need.children[..] else {
+        return Ok(None);
+    };
+    let entries = entry.spent_by.iter().copied().zip(node.entries(&entry.spent_by)?);
+    let children = entries.filter_map(|(txid, entry)| Some((txid, entry?))).collect();
+    Ok(state.vault().flight_of(txid).and_then(|flight| {
+        Some(Need { flight, anchor: Anchor::Hook(flight.planned.hook()?), children, ..*need })
+    }))
+}
+
 fn look_up<'a>(
     state: &State,
     mut flights: Vec<(&'a Flight, bool)>,

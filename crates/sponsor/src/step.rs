@@ -199,6 +199,13 @@ impl Sponsor {
             return Ok(report);
         }
 
+        for need in needs.iter().filter(|need| !market.is_met_by(need)) {
+            if let Some(child) = needs::only_child(state, need, node)?
+                && let Some(sent) = self.step_aside(child, limits, node)?
+            {
+                return Ok(Report { upkeep: Some(sent), ..report });
+            }
+        }
         let mut purse = Purse::survey(&self.wallet, node)?;
         self.recognise_children(&needs, &mut purse, node)?;
         let jobs = self.jobs(&needs, &market, &mut report);
@@ -278,12 +285,7 @@ impl Sponsor {
         reshapes.retain(|need| !market.is_met_by(need));
         self.recognise_children(&reshapes, &mut Purse::survey(&self.wallet, node)?, node)?;
         let children = reshapes.iter().flat_map(|need| &need.children);
-        let take_back = |(txid, entry): &(Txid, MempoolEntry)| {
-            let upkeep = Upkeep::merge(self.wallet.still_held(self.children.get(txid)?));
-            let fee = Rival::own(entry).price(upkeep.vbytes()) + limits.rate.of(upkeep.vbytes());
-            Some((total(&upkeep.coins).checked_sub(fee)?, upkeep, fee))
-        };
-        let mut ours = Vec::from_iter(children.filter_map(take_back));
+        let mut ours = Vec::from_iter(children.filter_map(|child| self.taking_back(child, limits)));
         ours.sort_by_key(|(gain, ..)| Reverse(*gain));
         ours.truncate(MAX_RECLAIMED);
         if Some(ours.iter().map(|(gain, ..)| *gain).sum()) < lacking.iter().copied().min() {
@@ -299,6 +301,35 @@ impl Sponsor {
             }
         }
         Ok(sent)
+    }
+
+    /// Takes back our child of a transaction whose parent has been undone. A child of that parent can then evict the transaction.
+    fn step_aside(
+        &mut self,
+        undone: Need,
+        limits: Limits,
+        node: &mut impl Node,
+    ) -> Result<Option<(Txid, Amount)>, Error> {
+        self.recognise_children(
+            std::slice::from_ref(&undone),
+            &mut Purse::survey(&self.wallet, node)?,
+            node,
+        )?;
+        match undone.children.iter().find_map(|child| self.taking_back(child, limits)) {
+            Some((_, upkeep, fee)) => self.submit_upkeep(&upkeep, fee, node),
+            None => Ok(None),
+        }
+    }
+
+    /// If this child is ours: what a spend that replaces it leaves, that spend, and its fee.
+    fn taking_back(
+        &self,
+        (txid, entry): &(Txid, MempoolEntry),
+        limits: Limits,
+    ) -> Option<(Amount, Upkeep, Amount)> {
+        let upkeep = Upkeep::merge(self.wallet.still_held(self.children.get(txid)?));
+        let fee = Rival::own(entry).price(upkeep.vbytes()) + limits.rate.of(upkeep.vbytes());
+        Some((total(&upkeep.coins).checked_sub(fee)?, upkeep, fee))
     }
 
     /// Works out which children are ours and what they spend, also after a restart. Whoever merely pays our address

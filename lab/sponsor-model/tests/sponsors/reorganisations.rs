@@ -114,6 +114,24 @@ fn a_child_replaces_an_undone_spend_of_the_hook_whatever_else_came_back() {
     assert_eq!((town.blocks_to_mine(&payouts, 1), town.children.len()), (Some(1), 1));
 }
 
+#[test]
+fn a_sponsor_takes_back_its_child_of_a_payout_whose_parent_is_undone() {
+    let mut town = Town::new();
+    let (fork, parent) = (town.world.tip(), town.withdraw(1_000_000));
+    town.relay();
+    town.advance(6);
+    let spends_the_change = |it: &Planned| it.inputs.iter().any(|coin| coin.outpoint.txid == parent.txid);
+    let later = (0..100).map(|_| town.withdraw(1_000_000)).find(spends_the_change).unwrap();
+    town.market(10);
+    town.relay();
+    town.mine();
+    town.step_all();
+    town.reorganise(fork, 100);
+    assert_eq!(town.ledger.mempool().with_descendants([parent.txid]).len(), 3);
+    assert!(town.blocks_to_mine(&[parent, later], 10).is_some());
+    town.assert_all_is_paid_once();
+}
+
 /// Payouts, then a sweep of their change, then payouts from the sweep: all are undone.
 #[test]
 fn undone_generations_are_raised_one_a_block_from_the_oldest() {
