@@ -40,8 +40,10 @@ The judge demanded an end within 300 s. It now waits for as long as all that is 
 - Seed 425: a handover is not complete 300 s after the last fault.
 - Seed 1144: a withdrawal reaches the ledger only once the mempool has expired.
 
-**A third reader found today's judge still milder than P4's exception.** That concerns only runs with `--real-expiry` that have such a pin, and all must still end by the expiry and one patience more. Still to do:
+**A third reader found that judge still milder than P4's exception,** in three ways, which are now mended:
 
-- One old epoch that awaits a pinned transaction excuses every handover and bequest. It should excuse only its own.
-- Any duty that lapses after an excused moment gets a fresh patience.
-- It checks neither that the pinned transactions pay too little, nor that their descendants were signed.
+- Each duty has its own patience, which begins anew only while that duty waits for nothing but a pin.
+- Handovers are excused only while every old epoch awaits a pinned transaction, and no ceremony runs. A bequest is due when its own handover is.
+- A pinned transaction must pay less than the market, alone and with its descendants. What spends its coins is excused only once it is signed, or if its turn cannot come.
+
+It was also stricter than the promise. Seed 46 had a recipient's spend beside our own payout, which is this very bug, and the judge counted only our own. It now counts every descendant but the sponsor's, which can be taken back ([bug 901](901-a-sponsors-child-kept-an-undone-parent-unmined.md)).

@@ -9,7 +9,7 @@ use std::{
 use audit::{Auditor, Failure};
 use bitcoin::Txid;
 use federation::{
-    Digest, Event, Height, State,
+    Digest, Epoch, Event, Height, State,
     ceremony::Exclusion,
     withdrawals::{Deferral, Refusal},
 };
@@ -17,6 +17,7 @@ use harness::{
     History, Promise,
     history::{LogBlock, MAX_WAIT_MS, Reading, Sighting, Submitted},
 };
+use ledger::model::{Entry, Rate};
 use signer::{Call, misbehave::Lie};
 
 use crate::{
@@ -37,6 +38,10 @@ const PATIENCE_BLOCKS: u32 = 100;
 const EVICTION_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 /// How long a run goes on after the log has forked.
 const FORK_LENGTH: Duration = Duration::from_secs(12);
+
+const HANDOVER: &str = "Retirement is broken: a handover is not complete";
+/// It is due when that handover is.
+const LATE_BEQUEST: &str = "a key whose retirement a pin has delayed is not inherited";
 
 /// What came of one seed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,56 +156,80 @@ impl World {
             return self.findings.is_over |= self.now >= forked_at + FORK_LENGTH;
         }
         let (patience, state) = (PATIENCE.max(self.blocks(PATIENCE_BLOCKS)), self.log.state());
-        // While a pin is all that is left, and until it must have expired, the patience begins anew.
+        let undone = self.undone(&state, &BTreeSet::new());
+        // Until a pin must have expired, each duty that waits for nothing else has its patience anew.
         let may_be_pinned = patience..self.blocks(self.scenario.expiry_blocks as u32);
-        if may_be_pinned.contains(&self.now.saturating_sub(self.faults.calm_from))
-            && self.undone(&state, &self.pinned(&state)).is_none()
-        {
-            self.findings.excused_until = self.now;
-        }
-        match self.undone(&state, &BTreeSet::new()) {
-            None => self.findings.is_over |= self.now >= self.faults.calm_from,
-            Some(undone) if self.now >= self.faults.calm_from.max(self.findings.excused_until) + patience => {
-                self.findings.failures.push(format!("{undone}, {patience:?} after the last fault"));
-                self.findings.is_over = true;
-                self.note(format_args!("{:?}", self.log.state().books()));
-                self.note_signers();
+        if may_be_pinned.contains(&self.now.saturating_sub(self.faults.calm_from)) {
+            let pinned = self.pinned(&state);
+            let inexcusable = self.undone(&state, &pinned);
+            for duty in undone.difference(&inexcusable) {
+                self.findings.excused_until.insert(duty, self.now);
             }
-            Some(_) => {}
+            self.findings.held_up.extend(old_epochs(&state).filter(|it| awaits(&state, *it, &pinned)));
         }
+        let is_overdue = |duty: &&&str| {
+            let duty = if **duty == LATE_BEQUEST { HANDOVER } else { duty };
+            let excused_until = self.findings.excused_until.get(duty).copied().unwrap_or_default();
+            self.now >= self.faults.calm_from.max(excused_until) + patience
+        };
+        if let Some(duty) = undone.iter().find(is_overdue) {
+            self.findings.failures.push(format!("{duty}, {patience:?} after the last fault"));
+            self.findings.is_over = true;
+            self.note(format_args!("{:?}", self.log.state().books()));
+            self.note_signers();
+            self.note_mempool();
+        }
+        self.findings.is_over |= undone.is_empty() && self.now >= self.faults.calm_from;
     }
 
-    /// Settled transactions that are back in the mempool with two of our own descendants, and all that spends their coins.
-    /// No child can then be added or evict those, and P4 sets no limit until they expire (journal/bugs/94).
+    /// Settled transactions that are back in the mempool with two descendants that are not the sponsor's, and pay less than the market with
+    /// those or alone. No child can then be added or evict those, and P4 sets no limit until they expire (journal/bugs/94).
+    /// What spends their coins is pinned too, once it is signed or its turn cannot come.
     fn pinned(&self, state: &State) -> BTreeSet<Txid> {
-        let (vault, mempool) = (state.vault(), self.chain.ledger.mempool());
+        let (vault, mempool, script) =
+            (state.vault(), self.chain.ledger.mempool(), self.chain.sponsor.script());
+        let underpays = |txids: &BTreeSet<Txid>| {
+            let entries = txids.iter().filter_map(|txid| mempool.get(*txid));
+            let (fee, vbytes) = entries.fold((0, 0), |sum, it| (sum.0 + it.fee, sum.1 + it.tx.vbytes));
+            Rate::of(fee, vbytes) < self.market().rate
+        };
         let undone = vault.flights().filter(|flight| flight.orphaned).map(|flight| flight.planned.txid);
-        let families = undone.filter(|txid| mempool.get(*txid).is_some()).map(|txid| {
-            let ours =
-                mempool.with_descendants([txid]).into_iter().filter(|it| vault.flight_of(it).is_some());
-            BTreeSet::from_iter(ours.chain([txid]))
-        });
-        let mut pinned: BTreeSet<Txid> = families.filter(|family| family.len() > 2).flatten().collect();
+        let stuck = undone.filter(|txid| mempool.get(*txid).is_some() && underpays(&[*txid].into()));
+        // The sponsor can take its own transactions back.
+        let is_firm = |txid: &&Txid| {
+            let repays = |it: &Arc<Entry>| it.tx.output.iter().all(|it| it.script_pubkey == *script);
+            !mempool.get(**txid).is_some_and(repays)
+        };
+        let families = stuck.map(|txid| BTreeSet::from_iter(mempool.with_descendants([txid])));
+        let is_pinned =
+            |family: &BTreeSet<Txid>| family.iter().filter(is_firm).count() > 2 && underpays(family);
+        let mut pinned: BTreeSet<Txid> = families.filter(is_pinned).flatten().collect();
+        let mut turns_stand = false;
         // A transaction is planned after those whose coins it spends.
-        for planned in vault.flights().map(|flight| &flight.planned) {
-            if planned.inputs.iter().any(|coin| pinned.contains(&coin.outpoint.txid)) {
+        for flight in vault.flights() {
+            let planned = &flight.planned;
+            if planned.inputs.iter().any(|coin| pinned.contains(&coin.outpoint.txid))
+                && (flight.signatures().is_some() || planned.is_payout() && turns_stand)
+            {
                 pinned.insert(planned.txid);
+                turns_stand |= planned.is_payout() && mempool.get(planned.txid).is_none();
             }
         }
         pinned
     }
 
-    /// The first duty that is not done. These `pinned` transactions are excused, and so is a handover that they hold up.
-    fn undone(&self, state: &State, pinned: &BTreeSet<Txid>) -> Option<&'static str> {
+    /// The duties that are not done. These `pinned` transactions are excused, and so are handovers while only they hold them up.
+    fn undone(&self, state: &State, pinned: &BTreeSet<Txid>) -> BTreeSet<&'static str> {
         let excused =
             pinned.iter().filter_map(|txid| state.vault().flight_of(txid)).filter(|it| !it.orphaned);
         let excused: BTreeSet<_> =
             excused.flat_map(|it| &it.planned.payments).map(|it| it.sequence).collect();
-        let old = state.unretired_epochs().filter(|it| it.last_grace_height.is_some());
-        let is_held_up = !pinned.is_empty()
-            && old
-                .flat_map(|it| state.flights_awaited_by(it.epoch))
-                .any(|it| pinned.contains(&it.planned.txid));
+        let is_held_up = old_epochs(state).next().is_some()
+            && old_epochs(state).all(|epoch| awaits(state, epoch, pinned))
+            && state.running_ceremony().is_none();
+        // Custodians wait for a handover's end before they vote for the next.
+        let is_late = |epoch| self.findings.held_up.first().is_some_and(|first| epoch >= *first);
+        let unbequeathed = || state.unbequeathed().filter(|_| self.scenario.awaits_bequests());
         let settled = state.settled_height();
         let is_owed = |epoch| state.holders(epoch).retired_time.is_none();
         let stuck =
@@ -216,17 +245,15 @@ impl World {
             (!state.is_halted(), "the federation is halted"),
             (self.is_settled_on_chain(state), "the settled block is not on the chain"),
             (settled > self.people.last_order_tip, "blocks do not settle"),
-            (is_held_up || self.has_handed_over(state), "Retirement is broken: a handover is not complete"),
-            (
-                is_held_up || !self.scenario.awaits_bequests() || state.unbequeathed().next().is_none(),
-                "a retired key is not inherited",
-            ),
+            (is_held_up || self.has_handed_over(state), HANDOVER),
+            (unbequeathed().all(is_late), "a retired key is not inherited"),
+            (!unbequeathed().any(is_late), LATE_BEQUEST),
             (self.has_amended(state), "an amendment has not been carried"),
             (!state.is_paused(), "P4 is broken: a pause goes on that no honest member wants"),
             (self.people.undecided.is_empty(), "a request is undecided"),
             (stuck.count() == 0, "a planned transaction has not settled"),
         ];
-        duties.into_iter().find(|(is_done, _)| !is_done).map(|(_, undone)| undone)
+        duties.into_iter().filter(|(is_done, _)| !is_done).map(|(_, undone)| undone).collect()
     }
 
     pub fn is_settled_on_chain(&self, state: &State) -> bool {
@@ -238,6 +265,14 @@ impl World {
             let member = self.signers.host_of(pid).expect("it is running").member;
             let status = self.signers.process(pid).expect("it is running").signer.status();
             self.note(format_args!("{}: {status:?}", name(member)));
+        }
+    }
+
+    fn note_mempool(&mut self) {
+        for entry in Vec::from_iter(self.chain.ledger.mempool().entries().cloned()) {
+            let (tx, fee) = (&entry.tx, entry.fee);
+            let spent = Vec::from_iter(tx.input.iter().map(|input| input.previous_output).take(3));
+            self.note(format_args!("mempool: {}, {fee} sat for {} vB, spends {spent:?}", tx.txid, tx.vbytes));
         }
     }
 
@@ -397,6 +432,14 @@ impl World {
         let nonces: Vec<_> = self.findings.nonce_uses.iter().map(|it| &it.nonce).collect();
         Digest::of("simulator/run", &(heads, verdicts.collect::<Vec<_>>(), nonces, self.scheduled))
     }
+}
+
+fn old_epochs(state: &State) -> impl Iterator<Item = Epoch> {
+    state.unretired_epochs().filter(|it| it.last_grace_height.is_some()).map(|it| it.epoch)
+}
+
+fn awaits(state: &State, epoch: Epoch, txids: &BTreeSet<Txid>) -> bool {
+    !txids.is_empty() && state.flights_awaited_by(epoch).any(|it| txids.contains(&it.planned.txid))
 }
 
 fn records(branch: &Branch) -> impl Iterator<Item = LogBlock> {

@@ -1,11 +1,11 @@
 //! What the judge notes during a run.
 
 use bitcoin::Txid;
-use federation::Height;
+use federation::{Epoch, Height};
 use follower::anchor::Anchor;
 use harness::history::{NonceUse, Sighting};
 use signer::{LinkId, misbehave::Lie};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
     scenario::{Fault, Member, Phase},
@@ -15,8 +15,10 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct Findings {
     pub is_over: bool,
-    /// When all that was left to do last waited for a pin that nothing but the mempool's expiry ends.
-    pub excused_until: Time,
+    /// When each duty last waited only for a pin that nothing but the mempool's expiry ends.
+    pub excused_until: BTreeMap<&'static str, Time>,
+    /// The epochs whose retirement has waited for one.
+    pub held_up: BTreeSet<Epoch>,
     pub failures: Vec<String>,
     pub nonce_uses: Vec<NonceUse>,
     pub signed_without_mandate: bool,
