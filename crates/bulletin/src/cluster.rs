@@ -33,6 +33,9 @@ pub struct Cluster {
     /// Whether the release that votes in this bulletin hangs up on a certificate that is shown with its header.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub takes_bare_certificates: bool,
+    /// Every vote names it, and a certificate of another proves nothing. It keeps out what another release may have signed here.
+    #[serde(default)]
+    pub epoch: u64,
 }
 
 /// One replica's public key and addresses. An address is `host:port`; the host may be a DNS name.

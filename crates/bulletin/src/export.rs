@@ -14,12 +14,12 @@ use bytes::Buf;
 use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
-    Block, Cluster, Fork, Hash, InvalidCluster,
+    Block, Certified, Cluster, Fork, Hash, InvalidCluster,
     block::{Malformed, RawBlock, Record, take_array},
     certificate::Verifier,
     chain::Chain,
     reader::{Reader, Scrutiny},
-    wire::read_record,
+    wire::{MAX_RESPONSE_BYTES, read_record},
 };
 
 const MAGIC: &[u8; 16] = b"bulletin-log-v1\n";
@@ -102,6 +102,21 @@ pub fn copy(cluster: &Cluster, source: &Part, last: u64, output: impl Write) -> 
 /// Opens an export. Iterating yields its blocks, each only once it is verified.
 pub fn read(cluster: &Cluster, path: &Path) -> Result<Blocks<BufReader<File>>, Error> {
     Blocks::new(cluster, BufReader::new(File::open(path)?))
+}
+
+/// The record that an export ends with, if a certificate proves it. It reads only the end of the file.
+pub fn last_certified(cluster: &Cluster, path: &Path) -> Result<Certified, Error> {
+    let (file, verifier) = (File::open(path)?, Verifier::new(cluster)?);
+    let length = file.metadata()?.len();
+    let start = length.saturating_sub(4 + MAX_RESPONSE_BYTES as u64);
+    let mut tail = vec![0; (length - start) as usize];
+    file.read_exact_at(&mut tail, start)?;
+    let frames = (0..tail.len()).map(|at| &tail[at..]);
+    let mut frames = frames.filter(|it| it.starts_with(&(it.len() as u32).wrapping_sub(4).to_be_bytes()));
+    let proven = |mut frame| {
+        read_record(&mut frame).ok()?.certified().filter(|it| verifier.certifies(&it.certificate, &it.hash))
+    };
+    frames.find_map(proven).ok_or(Error::Header("the export does not end with a certificate"))
 }
 
 fn check_range(first: u64, last: u64) -> Result<(u64, u64), Error> {
@@ -226,7 +241,7 @@ impl<R: BufRead> Blocks<R> {
     }
 
     /// Its verified records, with those that prove the last block, up to the first fault.
-    pub(crate) fn records(mut self) -> impl Iterator<Item = Record> {
+    pub fn records(mut self) -> impl Iterator<Item = Record> {
         std::iter::from_fn(move || {
             while self.verified.len() == 0 && !self.ended {
                 self.advance().ok()?;

@@ -1,7 +1,7 @@
 //! **Whoever holds blocks that a replica lacks offers them,** since all that had them may have come back with old or empty disks.
 //!
 //! Such a disk has not heard of a holder that joined later, so it is the holder that calls. It keeps a link to every address that
-//! its volumes name, whether or not the log grows, and there the replica says each second what it [wants](Want). The holder shows its
+//! its volumes name, whether or not the log grows, and there the replica says each second what it [wants](wire::Want). The holder shows its
 //! newest certificate to one that has yet to vote, which then votes only beyond that, and hands over what one gets nowhere else.
 
 use std::{
@@ -78,17 +78,6 @@ pub struct Holding {
     pub newest: Certified,
     /// Whether the members may have another branch. A replica then takes this only once it votes, and so has all that they hold.
     pub may_be_dead: bool,
-}
-
-/// A volume of which a replica lacks the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Want {
-    /// How its namespace begins.
-    pub prefix: [u8; 8],
-    /// The replica's last block that has a certificate.
-    pub height: u64,
-    /// Whether it has yet to choose the block beyond which it votes.
-    pub is_starting: bool,
 }
 
 /// A holding, beside the height that a replica has of it.
@@ -247,6 +236,7 @@ mod tests {
             bytes_per_s: std::num::NonZero::<u32>::MAX,
             mirrors: Vec::new(),
             takes_bare_certificates: false,
+            epoch: 0,
         };
         let [before, now] = [0, 1].map(|look| {
             Vec::from_iter((0..).zip(volumes).map(|(volume, looks)| {

@@ -137,6 +137,7 @@ mod tests {
             replicas,
             mirrors: Vec::new(),
             takes_bare_certificates: false,
+            epoch: 0,
             bytes_per_s: std::num::NonZero::<u32>::MAX,
         }
         .is_foreign()

@@ -105,7 +105,7 @@ pub(crate) fn take_a_cut(error: anyhow::Error) -> anyhow::Error {
 fn the_same_again() -> Command {
     let mut command = this_command();
     // A rebuild may have to pass through the earlier releases again.
-    command.env_remove(WENT_BACK_TO);
+    command.env_remove(WENT_BACK_TO).envs(replica::for_the_next_release());
     eprintln!("starting anew");
     command
 }

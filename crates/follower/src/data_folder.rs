@@ -16,7 +16,7 @@ impl Federation {
         if !mark.exists() {
             self.check_replicas().await?;
             self.check_cuts_of_the_bookmark().await?;
-            cut::adopt::note_all(self, data_dir)?;
+            cut::notes::note_all(self, data_dir)?;
         }
         Ok(service::disk::open(mark).map(drop)?)
     }

@@ -8,7 +8,7 @@ use std::{
 use federation::Volume;
 use tokio::{sync::watch, time::sleep};
 
-use crate::{Error, Federation, reader::Sight};
+use crate::{Error, Federation, sight::Sight};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);

@@ -42,6 +42,7 @@ mod release;
 mod reopening;
 pub mod roll_call;
 mod scout;
+mod sight;
 pub mod snapshots;
 mod stored;
 pub mod tally;

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::{
     Error,
-    reader::Sight,
+    sight::Sight,
     tally::Tally,
     votes::{Moment, age, now},
 };

@@ -8,13 +8,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, task::yield_now, time::sleep};
 
 use crate::{
-    Error, Federation, Reader, Run,
-    held::Held,
-    machine::apply,
-    poller::Poller,
-    progress::Shared,
-    reader::{Manner, Sight},
-    snapshots::Snapshot,
+    Error, Federation, Reader, Run, held::Held, machine::apply, poller::Poller, progress::Shared,
+    reader::Manner, sight::Sight, snapshots::Snapshot,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);

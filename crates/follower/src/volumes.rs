@@ -6,7 +6,7 @@
 use std::{num::NonZeroU32, pin::pin, sync::Arc, time::Duration};
 
 use bulletin::{Cluster, Hash, ReplicaInfo};
-use federation::{Position, Volume, genesis::Replica};
+use federation::{Position, Rules, Volume, genesis::Replica};
 use tokio::time::sleep;
 
 use crate::{Error, Federation, filed::Filed, moved::Moved};
@@ -62,7 +62,14 @@ impl Federation {
             mirrors: mirrors.into_iter().collect(),
             // Replicas that return from backups of such a volume run its release.
             takes_bare_certificates: volume.rules.0 < 4,
+            epoch: self.epoch_under(volume.rules),
         }
+    }
+
+    /// The [epoch](Cluster::epoch) of the volumes that have these rules. It counts the upgrades to rules 5 or later. A release
+    /// before those goes on voting in the next one's first volume until it hands over, and does not pass those votes on.
+    pub fn epoch_under(&self, rules: Rules) -> u64 {
+        rules.0.saturating_sub(self.genesis.charter.rules.0.max(4)).into()
     }
 
     fn locate(&self, volume: &Volume) -> Vec<ReplicaInfo> {

@@ -9,6 +9,7 @@ mod clocks;
 mod copies;
 mod inventory;
 mod keeper;
+mod offers;
 mod prune;
 mod replay;
 mod succession;
@@ -25,7 +26,7 @@ use std::{
 
 pub use bulletin::{Limits, Preset};
 use bulletin::{OwnLog, Replica, ReplicaError, Status};
-use federation::{Position, RULES, State};
+use federation::{Position, RULES, State, rules::OtherRules};
 use follower::{
     Federation, Follower, Moved, Options,
     bound::{self, Limit},
@@ -183,7 +184,8 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
         stock: Arc::clone(&stock),
         federation: federation.clone(),
     };
-    let engine = bulletin::Config { ran_for: succession::ran_for(), ..config.engine(data.path()) };
+    let (ran_for, epoch) = (succession::ran_for(), federation.epoch_under(RULES));
+    let engine = bulletin::Config { ran_for, epoch, ..config.engine(data.path()) };
     let replica = Replica::start_with_volumes(engine, kept.subscribe(), key, Arc::new(hook))?;
     if !is_listed(&federation, &public_key) {
         tracing::warn!("the newest known volume does not list this replica's key: it runs as a spare");
@@ -193,6 +195,9 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
     let (inventory, described, folder) =
         (stock.inventory.clone(), federation.clone(), data.path().to_owned());
     let _counting = bound::in_background(async move || inventory.keep_current(&described, &folder).await)?;
+    let offers = offers::Offers::new(federation.clone(), Arc::clone(&stock));
+    let noted = Arc::clone(&offers);
+    let _noting = bound::in_background(async move || noted.keep_current(&public_key).await)?;
     let keep = |limit| {
         let keeper = keeper::Keeper {
             federation: federation.clone(),
@@ -224,12 +229,22 @@ pub async fn run(config: Config, file: &Path, stop: impl Future<Output = ()>) ->
         // Until it has the finished volumes, the next disk to be replaced may hold the last copy of one.
         takes_part && uncopied().is_empty()
     };
+    let following = async {
+        let Err(error) = follow(&federation, &data, own_log, states, does_its_part, &probes).await;
+        // Only this release votes under its rules, and others may need that vote to reach their end.
+        let is_upgrade = matches!(error, follower::Error::Rules(OtherRules(next)) if next.0 > RULES.0);
+        while is_upgrade && status.is_voting() {
+            tokio::time::sleep(READINESS_INTERVAL / 10).await;
+        }
+        error
+    };
     let outcome = tokio::select! {
         ended = &mut ended => return Ok(ended.unwrap_or(Err(ReplicaError::EngineStopped))?),
-        Err(error) = follow(&federation, &data, own_log, states, does_its_part, &probes) => Err(error.into()),
+        error = following => Err(error.into()),
         Err(error) = volumes::keep_current(&federation, data.path(), &from_files, &stock.inventory, kept) => Err(error.into()),
         never = explain_the_wait(&status, uncopied, &probes) => match never {},
         never = copies::keep_excusing(&federation, &public_key, &stock, &excused) => match never {},
+        never = bulletin::keep_offering(offers) => match never {},
         never = addresses => match never {},
         never = serving => match never {},
         () = stop => Ok(()),

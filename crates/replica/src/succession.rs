@@ -1,6 +1,6 @@
 //! What a replica's process tells the release that takes it over.
 //!
-//! At an upgrade all replicas change their program at once. As new runs, they would all wait for the signers. But the process
+//! At an upgrade or a cut all replicas start anew at once. As new runs, they would all wait for the signers. But the process
 //! and its disk stay, so it has forgotten nothing, and still counts as running since its first start.
 
 use std::{

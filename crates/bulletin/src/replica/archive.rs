@@ -126,7 +126,8 @@ impl Archive {
         Ok(end)
     }
 
-    /// Goes back from this height to the last valid certificate, and then on along the records that follow from it.
+    /// Goes back from this height to the last valid certificate, and then on along the records that follow from it. With none,
+    /// they may all be of another [epoch](crate::Cluster::epoch).
     fn sound_end(&self, last: u64, genesis: Hash, verifier: &Verifier) -> io::Result<Mark> {
         let sound = |height| -> io::Result<_> {
             let (record, end) = (self.record_at(self.end_of(height - 1)?, height)?, self.entry(height)?);
@@ -141,7 +142,7 @@ impl Archive {
                 break;
             }
         }
-        while end.height < last
+        while (1..last).contains(&end.height)
             && let Some((record, offset)) = sound(end.height + 1)?
             && record.block.parent == parent
             && record.certificate.is_none()

@@ -157,6 +157,7 @@ mod tests {
             replicas: Vec::new(),
             mirrors: Vec::new(),
             takes_bare_certificates: false,
+            epoch: 0,
             bytes_per_s: 50_000.try_into().unwrap(),
         };
         Budget::new(&cluster, 4)

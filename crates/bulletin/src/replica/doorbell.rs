@@ -1,5 +1,5 @@
 //! How anyone can check that a peer address leads to its replica. The engine's handshake cannot show that, since it
-//! answers only other replicas, and a spare runs no engine.
+//! answers only other replicas.
 //!
 //! The caller sends [`RING`] and a challenge, and the replica signs that and hangs up. Any other connection is the engine's.
 

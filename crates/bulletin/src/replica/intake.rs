@@ -20,8 +20,7 @@ use crate::{
     certificate::Finalization,
     chain::Chain,
     lock,
-    resupply::Want,
-    wire::{self, Frames, MAX_RESPONSE_BYTES, MAX_WANTS, Response},
+    wire::{self, Frames, MAX_RESPONSE_BYTES, MAX_WANTS, Response, Want},
 };
 
 /// A holder's turn lasts this long, beside the time that the largest block needs. Progress earns no more, or a liar would drip.

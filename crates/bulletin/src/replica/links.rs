@@ -7,7 +7,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
+use commonware_p2p::{CheckedSender, Recipients, Sender};
 use tokio::time::sleep;
 
 use super::node::Node;
@@ -17,8 +17,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// of this process blames no link.
 const PATIENCE_LOOKS: u32 = 20;
 
-/// Keeps the replica's [`Status::unlinked`](super::Status::unlinked) current. It sends nothing.
-pub(super) async fn watch(mut sender: impl LimitedSender<PublicKey = PublicKey>, node: &Node) -> Infallible {
+/// Keeps the replica's [`Status::unlinked`](super::Status::unlinked) current. It sends one empty message, to say that it has come.
+pub(super) async fn watch(mut sender: impl Sender<PublicKey = PublicKey>, node: &Node) -> Infallible {
+    sender.send(Recipients::All, bytes::Bytes::new(), true);
     let others = node.cluster.replicas.iter().enumerate().filter(|(place, _)| Some(*place) != node.me);
     let mut missed: Vec<_> = others.map(|(_, peer)| (peer, 0u32)).collect();
     loop {

@@ -4,19 +4,17 @@
 //! and each caller first takes a [seat](Seats), as on the client port. A link that outlasts the time for a handshake is a
 //! replica's, and needs its seat no more.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use commonware_runtime::{Error, IoBufs, Listener, Network, Sink, Stream, tokio::Context};
-use futures::{StreamExt, stream};
 use service::{Seat, Seats};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::doorbell::Doorbell;
 use crate::Admission;
 
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-const ACCEPT_PAUSE: Duration = Duration::from_millis(2);
 /// For known addresses, and as many for strangers.
 const SEATS: usize = 64;
 
@@ -33,21 +31,6 @@ impl PeerPort {
     pub fn new(inner: Inner, admission: Arc<dyn Admission>) -> Self {
         Self { inner, admission, rooms: [(); 2].map(|()| Seats::new(SEATS)) }
     }
-}
-
-/// For a replica that has no vote yet. The port bounds how many call at once.
-pub(super) async fn answer_only_rings(port: PeerPort) -> Infallible {
-    let callers = stream::unfold(port, async |mut port| {
-        sleep(ACCEPT_PAUSE).await;
-        Some((port.accept().await, port))
-    });
-    let attended = callers.for_each_concurrent(None, async |caller| {
-        if let Ok((_, _sink, mut stream)) = caller {
-            let _ = timeout(HANDSHAKE_TIMEOUT, stream.recv(1)).await;
-        }
-    });
-    attended.await;
-    unreachable!("callers never end")
 }
 
 impl Listener for PeerPort {

@@ -24,6 +24,7 @@ async fn appends_are_read_fetched_and_exported() {
     let cluster = Cluster {
         mirrors: Vec::new(),
         takes_bare_certificates: false,
+        epoch: 0,
         namespace: [7; 32],
         replicas: keys.iter().enumerate().map(info).collect(),
         bytes_per_s: crate::testnet::BYTES_PER_S,

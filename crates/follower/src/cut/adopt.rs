@@ -1,16 +1,8 @@
 //! How a node takes a cut: it checks the file against its own log, notes the cut in its data folder, and leaves the dropped branch,
 //! whose records a signer sets aside. It does so only while it starts, so that nothing in its memory is of that branch.
 //! A file that fails changes nothing.
-//!
-//! The note is `cut-TERM-HASH.taking` until all is deleted, and then `cut-TERM-HASH`. Either keeps the node from going back, and from
-//! taking a rival cut.
 
-use std::{
-    convert::Infallible,
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
 
 use federation::{Key, Position, RULES, State, Volume, rules::OtherRules};
 use tokio::time::{Instant, sleep};
@@ -19,16 +11,16 @@ use super::{
     evidence,
     file::CutFile,
     install::{later_bookmark, verify_by_a_later_bookmark},
+    notes::{TAKING, has_note, note, with_finished_cuts},
 };
 use crate::{
     Doubt, Error, Federation, Progress,
     anchor::Anchor,
     files::{blocking, make_durable, stamp},
-    records::{Records, names},
+    records::Records,
     snapshots::{Snapshot, Store},
 };
 
-const TAKING: &str = "taking";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A file that has failed is tried again, since the node may have lacked the blocks before it.
 const RETRY_AFTER: Duration = Duration::from_secs(30);
@@ -260,49 +252,4 @@ pub(crate) async fn listen_for_cuts(federation: Federation, progress: Progress) 
             doubt.iter().for_each(|doubt| tracing::error!("{doubt}"));
         }
     }
-}
-
-fn note(federation: &Federation, data_dir: &Path, file: &CutFile) -> PathBuf {
-    data_dir.join(format!("cut-{}-{}", file.cut().term + 1, file.cut().id(&federation.genesis.id)))
-}
-
-/// Whether the folder has any note of the cut after this federation's last.
-pub(super) fn has_note(federation: &Federation, data_dir: &Path) -> Result<bool, Error> {
-    let start = format!("cut-{}-", federation.term() + 1);
-    Ok(names(data_dir)?.iter().any(|name| name.starts_with(&start)))
-}
-
-/// The federation with the cuts that this node has finished taking. It fails unless the file of each that it has begun is there.
-pub(super) fn with_finished_cuts(federation: &Federation, data_dir: &Path) -> Result<Federation, Error> {
-    let mut federation = federation.clone();
-    federation.cuts.clear();
-    while has_note(&federation, data_dir)? {
-        let path = federation.cut_path(federation.term() + 1);
-        let file = federation.next_cut_file()?.ok_or_else(|| Error::NoCutFile(path.clone()))?;
-        match note(&federation, data_dir, &file) {
-            note if note.exists() => federation.add_cut(file),
-            note if note.with_extension(TAKING).exists() => break,
-            _ => return Err(Error::NoCutFile(path)),
-        }
-    }
-    Ok(federation)
-}
-
-/// The same, but it fails if the node is in the midst of taking one.
-pub(super) fn with_adopted_cuts(federation: &Federation, data_dir: &Path) -> Result<Federation, Error> {
-    let federation = with_finished_cuts(federation, data_dir)?;
-    if has_note(&federation, data_dir)? {
-        return Err(Error::file(
-            data_dir,
-            "the node is in the midst of taking a cut; start it, and try again",
-        ));
-    }
-    Ok(federation)
-}
-
-/// A new data folder has no branch to drop. Its node checks each cut as it replays the log, or starts beyond it.
-pub(crate) fn note_all(federation: &Federation, data_dir: &Path) -> Result<(), Error> {
-    let is_new = !["snapshots", "records", "bulletin"].iter().any(|name| data_dir.join(name).exists());
-    let mut notes = federation.cuts.iter().filter(|_| is_new).map(|file| note(federation, data_dir, file));
-    notes.try_for_each(|note| service::disk::open(&note).map(drop).map_err(|error| Error::file(note, error)))
 }

@@ -5,7 +5,7 @@ use std::{path::Path, sync::Arc};
 
 use federation::Term;
 
-use super::{adopt::with_finished_cuts, make::check_blocks};
+use super::{make::check_blocks, notes::with_finished_cuts};
 use crate::{Error, Federation, snapshots::Snapshot, stored};
 
 /// Reads all of the files that the node with this data folder needs, and gives their number. It changes nothing on the disk.

@@ -11,7 +11,7 @@ use std::{
 use federation::{Position, State, Term};
 use tokio::task::spawn_blocking;
 
-use super::{adopt::has_note, file::CutFile, stop::look};
+use super::{file::CutFile, notes::has_note, stop::look};
 use crate::{
     Error, Federation, Progress,
     anchor::Anchor,

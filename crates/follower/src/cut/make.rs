@@ -30,7 +30,7 @@ pub fn state_at(
     signer: Key,
     block: Anchor,
 ) -> Result<Snapshot, Error> {
-    let mut own = super::adopt::with_adopted_cuts(federation, data_dir)?;
+    let mut own = super::notes::with_adopted_cuts(federation, data_dir)?;
     own.borrow_snapshots(data_dir, signer);
     Ok(own.replay_to(block, Some(&Records::at(data_dir)))?.0)
 }

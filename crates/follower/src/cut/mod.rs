@@ -15,6 +15,7 @@ pub(crate) mod evidence;
 pub mod file;
 mod install;
 mod make;
+pub(crate) mod notes;
 mod replay;
 pub(crate) mod stop;
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use federation::Term;
 
-use super::adopt::with_adopted_cuts;
+use super::notes::with_adopted_cuts;
 use crate::{
     Error, Federation,
     anchor::{self, Anchor},

@@ -4,7 +4,7 @@ use bulletin::{Certified, Holder, Holding, Record};
 use tokio::sync::watch;
 
 use super::Records;
-use crate::{Federation, reader::Sight};
+use crate::{Federation, sight::Sight};
 
 pub(crate) struct Giver {
     pub federation: Federation,

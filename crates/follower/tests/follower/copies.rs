@@ -124,6 +124,41 @@ async fn a_replica_vouches_for_a_pruned_volume_only_while_its_file_is_there_and_
     site.holdings_when(has([true, false, true])).await;
 }
 
+/// The former replica has lost its disk and its archive, and the stand-in denies every block, as a restored signer would.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_later_replica_gives_back_a_volume_that_it_has_pruned() {
+    let site = Site::new();
+    let (running, later) = (site.start_replica(), Spare::start(&site, "later"));
+    site.make_key(&site.founder).await;
+    let end = site.end_volume().await;
+    site.afresh().archive(0).await.unwrap();
+    later.has_copied(&site, &end).await;
+    patiently(async {
+        while site.prune("later").await.unwrap().first_kept == 0 {
+            site.fill().await;
+        }
+    })
+    .await;
+    let (cluster, info) = (site.federation.cluster(), later.info());
+    let has_only_the_file = |it: Holdings| it.first_kept == 1 && it.in_archive.contains(0);
+    patiently(async {
+        while !Holdings::of(&cluster, &info).await.is_some_and(has_only_the_file) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    })
+    .await;
+    site.stop_replica(&running).await;
+    fs::remove_dir_all(site.path("b1")).unwrap();
+
+    fs::create_dir(site.path("apart")).unwrap();
+    for file in ["genesis.toml", "balances"] {
+        fs::copy(site.path(file), site.path("apart").join(file)).unwrap();
+    }
+    site.start_replica_as(|config| config.follower = follower::Config::new("apart/genesis.toml"));
+    let last = patiently(bulletin::block_at(site.afresh().cluster(), end.position().0)).await.unwrap();
+    assert_eq!(last.hash, end.volume().parent.0, "a rival log has begun");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_volume_is_archived_only_once_its_end_is_confirmed() {
     let (site, _running, _) = with_volumes(1).await;

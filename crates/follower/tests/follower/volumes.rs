@@ -46,7 +46,7 @@ impl Spare {
         stop(&self.running, &self.card).await;
     }
 
-    fn info(&self) -> bulletin::ReplicaInfo {
+    pub fn info(&self) -> bulletin::ReplicaInfo {
         let Replica { name, key, peer_address, client_address } = self.card.clone();
         bulletin::ReplicaInfo { name, key, peer_address, client_address }
     }

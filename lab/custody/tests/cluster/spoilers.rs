@@ -107,6 +107,7 @@ async fn accounts_whose_places_are_free_do_not_hold_up_one_that_pays() -> Result
         bytes_per_s,
         mirrors: Vec::new(),
         takes_bare_certificates: false,
+        epoch: 0,
     };
     let states = watch::Sender::new(Arc::clone(&state));
     let hook = Hook { state: states.subscribe(), honest: honest.public().into(), seen_ms: u64::MAX.into() };

@@ -1,16 +1,18 @@
 //! All that a release has stored opens whole in this one. A federation gathers a past on each real old binary in turn,
 //! and upgrades with work in flight. `lab/upgrade/run` builds the binaries, and runs this.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use bitcoin::{Amount, Network, OutPoint, TxOut};
+use bulletin::{AdmitAll, Cluster, Config, Reader, Replica, ReplicaInfo, ReplicaKey, Volume, block_at};
 use client::api::{EncodedProof, LineKind, SignedRequest, Statement};
 use federation::{Genesis, Key, RULES, Rules, proof::Proof, settlement::Memo, sheets::Fate};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use crate::archives::wipe;
 use crate::documents::step;
-use crate::founders::Founders;
+use crate::founders::{Founders, Operator};
 use crate::machine::eventually;
 use crate::payer::{Accepted, Payer, check_the_ledger};
 use crate::releases::{self, Release};
@@ -85,6 +87,47 @@ async fn all_that_earlier_releases_have_stored_opens_whole() {
     let port = service::free_ports(1).unwrap();
     start_one_and_need_it(&mut founders, &port).await;
     audit(&founders).await;
+}
+
+/// As if the power had failed just after a follower had seen the last block under the old rules. No signer has it.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs earlier releases: lab/upgrade/run builds those, and runs this"]
+async fn an_end_that_only_the_old_engines_hold_is_served() {
+    let mut founders = Founders::found_without_money().await;
+    let old = follower::Federation::load(founders.alice().file("genesis.toml")).unwrap().cluster();
+    let last = Reader::live_height(old.clone()).await + 20;
+    let end = block_at(old.clone(), last).await.unwrap().hash;
+    block_at(old.clone(), last + 20).await.unwrap();
+    founders.operators[0].hot.kill("gateway").await;
+    for role in ["signer", "bulletin"] {
+        for operator in &mut founders.operators {
+            operator.hot.kill(role).await;
+        }
+    }
+
+    let volume = |number, cluster, end: Option<_>| {
+        let (last, last_hash) = end.unzip();
+        Volume { number, cluster, opened_ms: 0, last, last_hash, local: Default::default() }
+    };
+    let new = Cluster { namespace: [1; 32], epoch: 1, ..old.clone() };
+    let volumes = watch::Sender::new(vec![volume(0, old.clone(), Some((last, end))), volume(1, new, None)]);
+    let start = |(operator, card): (&Operator, &ReplicaInfo)| {
+        let (peer_listen, client_listen) = (card.peer_address.parse().ok(), card.client_address.parse().ok());
+        let folder = operator.hot.file("bulletin-data/bulletin");
+        let config = Config { peer_listen, client_listen, epoch: 1, ..Config::new(folder) };
+        let [index, blocks] = ["index", "blocks"].map(|name| config.log_folder(0).join(name));
+        let mut offsets = fs::read(&index).unwrap();
+        offsets.truncate(8 * (last as usize - 20));
+        let length = offsets.last_chunk().map_or(0, |it| u64::from_be_bytes(*it));
+        fs::write(&blocks, &fs::read(&blocks).unwrap()[..length as usize]).unwrap();
+        fs::write(index, offsets).unwrap();
+        let key = ReplicaKey::generate(&mut rand::thread_rng());
+        Replica::start_with_volumes(config, volumes.subscribe(), key, Arc::new(AdmitAll)).unwrap()
+    };
+    let replicas = Vec::from_iter(founders.operators.iter().zip(&old.replicas).map(start));
+    let have_it = async || replicas.iter().all(|it| it.status().whole_volumes().contains(&0)).then_some(());
+    eventually("the end", have_it).await;
+    assert_eq!(block_at(old, last).await.unwrap().hash, end);
 }
 
 /// Upgrades with a payout in flight, which it gives.

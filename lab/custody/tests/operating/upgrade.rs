@@ -14,6 +14,7 @@ use crate::founders::Founders;
 use crate::machine::{Machine, eventually};
 use crate::payer::{Payer, check_the_ledger};
 use crate::releases::{self, Release};
+use crate::replacement::bring_in_erin;
 
 const BOB: usize = 1;
 const CAROL: usize = 2;
@@ -80,6 +81,54 @@ async fn a_federation_under_load_changes_its_rules_and_a_late_operator_follows()
         tokio::join!(founders.alice().json("audit --genesis genesis.toml"), payer.get("status"));
     assert_eq!(audit["counts"]["withdrawals"], status["next_sequence"], "it starts at genesis");
     try_a_later_build(founders.alice(), &next.binary).await;
+}
+
+/// The ledger mines nothing meanwhile, so the sweep is in flight. Dave's replica is down, and the log then needs Bob's.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it needs a second build: lab/upgrade/run makes that, and runs this"]
+async fn a_loaded_federation_upgrades_in_mid_handover_with_a_node_down_and_another_from_an_old_disk() {
+    let releases = releases::all();
+    let (next, earlier) = releases.split_last().unwrap();
+    let mut founders = Founders::found().await;
+    let payer = Payer::funded(&founders).await;
+    bring_in_erin(&mut founders).await;
+    founders.clear_vote();
+    pass_through(&mut founders, &payer, earlier).await;
+    founders.install(next).await;
+    let load = payer.start_load(10_000);
+    swap_disks(&mut founders.operators[BOB].hot, "cp -a ROLE-data ROLE-backup").await;
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+
+    founders.sim.mining(0).await.unwrap();
+    founders.alice().step("propose-rotation").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
+    let key = async |epoch: usize| payer.get("epochs").await["items"][epoch].clone();
+    eventually("the new key", async || key(1).await.is_object().then_some(())).await;
+    founders.alice().step("propose-upgrade").await;
+    founders.operators[DAVE].hot.kill("bulletin").await;
+    founders.vote_unchecked([0, BOB, CAROL]).await;
+    payer.await_rules(next.rules).await;
+    let mut accepted = vec![(payer.accept(&payer.request(8_000)).await, 8_000)];
+    assert!(key(0).await["retired_time"].is_null(), "the handover has ended before the upgrade");
+
+    swap_disks(&mut founders.operators[BOB].hot, "rm -r ROLE-data; mv ROLE-backup ROLE-data").await;
+    founders.sim.mining(200).await.unwrap();
+    accepted.push((payer.accept(&payer.request(9_000)).await, 9_000));
+    eventually("the handover's end", async || (!key(0).await["retired_time"].is_null()).then_some(())).await;
+    accepted.extend(load.stop("the handover").await);
+    founders.adopt(next).await;
+    check_the_ledger(&founders, accepted).await;
+    founders.operators[DAVE].hot.start("bulletin");
+    founders.alice().await_json("status", "/replicas/voting", 4).await;
+}
+
+/// Runs this script for the signer and for the replica, while they are down.
+async fn swap_disks(machine: &mut Machine, script: &str) {
+    for role in ["signer", "bulletin"] {
+        machine.kill(role).await;
+        machine.run(&script.replace("ROLE", role)).await;
+        machine.start(role);
+    }
 }
 
 /// From an earlier release, a vote brings the new rules, and this build makes the cut.

@@ -25,6 +25,7 @@ fn cluster(address: impl Fn(usize) -> String) -> Cluster {
     Cluster {
         mirrors: Vec::new(),
         takes_bare_certificates: false,
+        epoch: 0,
         namespace: [7; 32],
         replicas: (0..4).map(replica).collect(),
         bytes_per_s: std::num::NonZero::<u32>::MAX,

@@ -31,7 +31,7 @@ use super::{
 };
 use crate::{
     lock,
-    replica::{consensus::Links, messages::News, rota::term_of},
+    replica::{messages::News, ordering::Links, rota::term_of},
 };
 
 pub const VOTES: usize = 0;

@@ -27,9 +27,8 @@ use crate::{
     lock,
     replica::{
         budget::cost,
-        consensus,
         node::Node,
-        notarized,
+        notarized, ordering,
         pool::{Pool, Waiter},
         rota::{leader_of, term_of},
         runtime::Runtime,
@@ -188,7 +187,7 @@ impl World {
         let (platter, links) = (self.platters[place].clone(), net::links(&self.net, place));
         let task = self.context.child("replica").with_attribute("run", self.runs).spawn(async move |context| {
             let disk = Disk { context: context.child("disk"), processor, platter };
-            let runtime = Runtime::new(context, node.clone(), Default::default());
+            let runtime = Runtime::new(context, &node, Default::default());
             let safe = async {
                 let served = lock(&record).served.get(&place).copied().unwrap_or(0);
                 assert!(node.log.height() >= served, "replica {place} denies block {served}, which it has served");
@@ -199,7 +198,7 @@ impl World {
                 biased;
                 () = note_blocks(&node, &record) => {}
                 () = note_entries(&node, finals, &record) => {}
-                Err(error) = consensus::take_part(runtime, disk, node.clone(), links, safe) => panic!("replica {place}: {error}"),
+                Err(error) = ordering::take_part(runtime, disk, node.clone(), links, safe) => panic!("replica {place}: {error}"),
                 () = read_and_flush(&node, &nodes, &net) => {}
             }
         });

@@ -61,6 +61,7 @@ impl Testnet {
         let cluster = Cluster {
             mirrors: Vec::new(),
             takes_bare_certificates: false,
+            epoch: 0,
             namespace: [7; 32],
             replicas: (0..replicas).map(info).collect(),
             bytes_per_s: BYTES_PER_S,
