@@ -94,8 +94,8 @@ pub enum Statement {
     Signed { number: PlanNumber, signatures: Vec<Signature>, timing: Timing },
     /// A member that has seen the log up to `position` votes to pause, or withdraws that vote.
     Pause { position: Position, pause: bool },
-    /// A member that has seen the log up to `position` is this far from its nearest quorum, by its mean round trip.
-    Remoteness { position: Position, ms: u16 },
+    /// A member that has seen the log up to `position` has these round trips to a ceremony's members. 0 is unknown.
+    Remoteness { position: Position, ceremony: CeremonyId, ms: Vec<u16> },
 }
 
 impl Statement {

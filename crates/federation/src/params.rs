@@ -112,6 +112,16 @@ pub struct Params {
     /// A volume of the log ends at this size, or at up to twice as much around a handover.
     #[serde(default = "usual_volume_bytes")]
     pub volume_bytes: u64,
+    /// A payout may be signed while the ledger lacks fewer than this many before it. Above 1, a liar can reorder those.
+    #[serde(default = "usual_payouts_per_turn")]
+    pub payouts_per_turn: u64,
+}
+
+// Off, since with more a single lying member can have a payout mined before earlier ones. Honest members still submit in
+// order. Vote for 8 if distant members must pay over 2,500 withdrawals a second, and nobody relies on their order: a payout
+// then waits for one answer of a Bitcoin node, and for no hop between providers (journal/186-payouts-that-share-a-turn.md).
+fn usual_payouts_per_turn() -> u64 {
+    1
 }
 
 /// About a day at 50 withdrawals a second. The state lists every volume, at a kilobyte each.
@@ -174,6 +184,7 @@ impl Default for Params {
             snapshot_interval: 100_000,
             log_bytes_per_s: 8_000_000,
             volume_bytes: usual_volume_bytes(),
+            payouts_per_turn: usual_payouts_per_turn(),
         }
     }
 }
@@ -299,6 +310,7 @@ impl Params {
             ("snapshot_interval", self.snapshot_interval, 10, 1 << 40),
             ("log_bytes_per_s", self.log_bytes_per_s, 40_000, 100_000_000),
             ("volume_bytes", self.volume_bytes, 10_000, 1 << 50),
+            ("payouts_per_turn", self.payouts_per_turn, 1, 12),
             ("pool_coins", self.pool_coins, 20, 100_000),
             ("max_coins", self.max_coins, 20, 100_000_000),
         ];

@@ -29,8 +29,8 @@ impl State {
             }
         });
         let taken = self.vault.flight(number).filter(|flight| flight.signatures().is_some());
-        if let Some(payout) = taken.map(|it| &it.planned).filter(|it| it.is_payout() && it.part.is_none()) {
-            self.turns.measured(self.uptime, payout.planned_at, timing);
+        if let Some(payout) = taken.map(|it| Arc::clone(&it.planned)).filter(|it| it.is_payout()) {
+            self.end_turn(&payout, timing);
         }
     }
 

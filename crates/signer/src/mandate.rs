@@ -6,8 +6,9 @@
 use std::{ops::Range, sync::Arc};
 
 use federation::{
-    Key, MemberIndex, MemberSet, PlanNumber, Planned, State,
+    Key, MemberIndex, PlanNumber, Planned, State,
     ceremony::{Ceremony, Phase},
+    planner::Cue,
 };
 use threshold::{keygen::GroupKey, signing::Message};
 
@@ -20,8 +21,8 @@ pub struct Mandate {
     key: Arc<GroupKey>,
     /// None for a key's proof.
     planned: Option<Arc<Planned>>,
-    /// The members that sign it before its turn.
-    early: MemberSet,
+    /// None unless it is for a payout.
+    cue: Option<Cue>,
     /// Which of its inputs, or the one proving message.
     part: Range<usize>,
 }
@@ -50,7 +51,8 @@ impl Mandate {
         let ceremony = Arc::clone(ceremony.filter(|_| !state.is_disputed()).ok_or(Refusal::NoMandate)?);
         let key = Arc::clone(ceremony.key().ok_or(Refusal::NoMandate)?);
         let part = 0..planned.as_ref().map_or(1, |planned| planned.inputs.len());
-        Ok(Self { early: state.early_members(&ceremony), ceremony, key, planned, part })
+        let cue = planned.as_ref().filter(|it| it.is_payout()).map(|it| state.cue(it));
+        Ok(Self { ceremony, key, planned, cue, part })
     }
 
     /// Tells of a member whether it may sign now, given that the transactions below number `confirmed` lie in confirmed
@@ -98,12 +100,12 @@ impl Mandate {
 
     /// The turn that it waits for, if it is for a payout.
     pub(crate) fn turn(&self) -> Option<PlanNumber> {
-        self.planned().filter(|planned| planned.is_payout()).map(Planned::turn)
+        self.cue.map(|cue| cue.turn)
     }
 
     /// P4: the turn for which this member must hold its answer, unless it is early or this is no payout.
     pub(crate) fn turn_for(&self, member: MemberIndex) -> Option<PlanNumber> {
-        self.turn().filter(|_| !self.early.contains(member))
+        self.cue.filter(|cue| !cue.early.contains(member)).map(|cue| cue.turn)
     }
 
     pub(crate) fn lane(&self) -> Lane {

@@ -41,8 +41,8 @@ def unsigned_turns(facts: Facts) -> defaultdict[int, set[str]]:
     return unsigned
 
 
-def pacing(facts: Facts, in_parts: set[str]) -> Callable[[int, Iterable[str]], tuple[bool, int]]:
-    """Whether the line moves at a position with these payouts unsigned, and when a turn is near."""
+def pacing(facts: Facts, in_parts: set[str], trip: int) -> Callable[[int, Iterable[str]], tuple[bool, int]]:
+    """Whether the line moves at a position with these payouts unsigned, and when a turn is near if lists have this trip."""
     uptime, order = facts.uptime, {id(entry): place for place, entry in enumerate(facts.entries["signed"])}
     firsts = ((txid, entry) for txid, entry in first_signatures(facts) if entry and txid not in in_parts)
     measures, queued, usual_age = {0: (0, 0, 0, 0)}, 0, 0
@@ -52,7 +52,7 @@ def pacing(facts: Facts, in_parts: set[str]) -> Callable[[int, Iterable[str]], t
             age, (total, turn, verdict) = uptime[entry.position] - planned, (min(ms, 5_000) for ms in entry.timing)
             queued = max((3 * queued + turn + 3) // 4, turn // 2) if turn else min(queued * 15 // 16, total + verdict)
             usual_age = (3 * usual_age + min(age, 5_000)) // 4
-            measures[entry.position] = planned + min(age, total), max(queued, verdict), usual_age, total
+            measures[entry.position] = planned + max(0, min(age, total) - trip), max(queued, verdict), usual_age, total
     positions = list(measures)
 
     def at(position: int, unsigned: Iterable[str]) -> tuple[bool, int]:
@@ -62,7 +62,7 @@ def pacing(facts: Facts, in_parts: set[str]) -> Callable[[int, Iterable[str]], t
             return not planned, 0
         for time in planned:
             last = max(last + turn, time)
-        return len(planned) < 6 and uptime[position] - planned[0] < usual_age * 3 // 2, last + turn - 130
+        return len(planned) < 6 and uptime[position] - planned[0] < usual_age * 3 // 2, (planned[-1] + last) // 2 + turn
 
     return at
 
@@ -152,7 +152,9 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
     firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]
     signers = {plan["txid"]: plan["signer"] for plan in facts.plans}
     in_parts = {payment.txid for payment in facts.payments if len(payment.parts) > 1}
-    paced = pacing(facts, in_parts)
+    # The record does not say which list a payout had.
+    trips = [each["trip_ms"] for ceremony in facts.ceremonies for each in ceremony["early"]]
+    soonest, latest = pacing(facts, in_parts, max(trips)), pacing(facts, in_parts, min(trips))
     last_close, last_position = -NEVER, None
     ended: list[tuple[str, dict[str, Any]]] = [*firsts, ("", {})]
     for (txid, first), (_, following) in pairwise(ended):
@@ -167,7 +169,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
         may_be_cut = may_be_cut or is_forced
         is_late = close > start and (before := waited(uptime, start, close - 1)) >= due
         inputs_before = sum(len(facts.seen[each].inputs) for each in [*unsigned[close - 1], txid])
-        was_moving, turn_near = paced(close - 1, unsigned[close - 1])
+        was_moving, turn_near = latest(close - 1, unsigned[close - 1])
         had_turn = len({facts.turns[each] for each in unsigned[close - 1]}) < 2
         is_late = is_late and (had_turn or (was_moving and inputs_before <= 2 * MAX_INPUTS)) and before >= turn_near
         if is_late and last_position:
@@ -178,7 +180,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
         has_turn = len({facts.turns[each] for each in earlier}) < 2 + (txid in in_parts and last_position == close)
         inputs = sum(len(facts.seen[each].inputs) for each in [*earlier, txid])
         may_queue = txid not in in_parts and len(earlier) < MAX_UNSIGNED_PAYOUTS and inputs <= 2 * MAX_INPUTS
-        is_moving, turn_near = paced(close, earlier)
+        is_moving, turn_near = soonest(close, earlier)
         is_queued = may_queue and (is_moving or following.get("position") == close)
         yield "turns", has_turn or is_queued or is_forced, (txid, earlier)
         due = max(due, turn_near)

@@ -30,6 +30,20 @@ def positions_with_two_unsigned_turns(f: Facts) -> dict[int, bool]:
     return {at: len(inputs[at]) >= 12 or sum(inputs[at]) > 165 for at, unsigned in turns.items() if len(unsigned) >= 2}
 
 
+def positions_taken_by_parts(f: Facts) -> set[int]:
+    """Those at which a part is unsigned, or was so lately that the rest after it may last."""
+    ends = [(entry.position, entry.number) for entry in f.entries["signed"]]
+    ends += [(event["position"], event["transaction"]["number"]) for event in f.happened["settled"]]
+    end = {number: position for position, number in sorted(ends, reverse=True)}
+    found: set[int] = set()
+    for event in (event for event in f.happened["planned"] if event["transaction"]["part"]):
+        start, last = event["position"], len(f.uptime) - 1
+        signed = f.uptime[min(end.get(event["transaction"]["number"], last), last)]
+        rested = signed + min(2 * (signed - f.uptime[start]), 5000)
+        found.update(at for at in range(start, last + 1) if f.uptime[at] <= rested)
+    return found
+
+
 def backlogged_positions(f: Facts) -> set[int]:
     """Those at whose end a payout older than `max_backlog_ms` had neither been broadcast nor settled. No run comes near
     the other causes: 60,000 withdrawals that wait, eight blocks of payouts in flight, or a deep reorganisation."""
@@ -57,10 +71,10 @@ def overloads(f: Facts, brief: Brief) -> Evidence:
 def full_queues(f: Facts, brief: Brief) -> Evidence:
     deferred = [(event["reason"], event) for event in f.happened["deferred"]]
     deferred += [(row["body"]["code"], brief(row)) for row in f.rows["answer"] if row["status"] == 503]
-    crowded = positions_with_two_unsigned_turns(f)
+    crowded, taken = positions_with_two_unsigned_turns(f), positions_taken_by_parts(f)
     in_parts = min((it["request"]["amount"] for it in f.happened["accepted"] if it.get("parts", 1) > 1), default=NEVER)
     for shown in (shown for reason, shown in deferred if reason == "awaiting_signatures"):
         last = shown.get("body", shown)["position"]
         span = range(f.shown.at(shown["sent"] - 5000) if "body" in shown else last, last + 1)
         amount = (f.requests[shown["request"]] if "body" in shown else shown["request"])["amount"]
-        yield any(at in crowded and (crowded[at] or amount >= in_parts) for at in span), shown
+        yield any(crowded.get(at) or (amount >= in_parts and at in taken) for at in span), shown

@@ -125,6 +125,9 @@ pub struct Ceremony {
     pub escrowed: Vec<String>,
     /// Members whose shares those hold, because they have not said that they got good ones.
     pub in_escrow: Vec<String>,
+    /// The lists of members that sign a payout before its turn. The log names one for each payout.
+    #[serde(default)]
+    pub early: Vec<EarlyList>,
     /// Members that the phase still waits for.
     pub awaited: Vec<String>,
     /// How long the phase may still last.
@@ -172,4 +175,15 @@ pub struct Motion {
     pub awaited: Vec<String>,
     /// How many approvals carry it.
     pub threshold: u16,
+}
+
+/// One choice of the members that sign a payout before its turn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EarlyList {
+    /// The site whose loss calls for this list. A key's first list has none, and is the usual one.
+    pub without: Vec<String>,
+    /// The early members.
+    pub members: Vec<String>,
+    /// The round trip to a quorum that a payout with this list should take.
+    pub trip_ms: u64,
 }

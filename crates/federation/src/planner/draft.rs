@@ -67,6 +67,9 @@ impl State {
         };
         planned.txid = planned.unsigned().compute_txid();
         let transaction = Arc::new(planned);
+        if transaction.is_payout() {
+            self.fix_cue(&transaction);
+        }
         self.reserve -= signed(transaction.cost());
         self.vault.launch(Arc::clone(&transaction));
         self.emit(Event::Planned { transaction });

@@ -22,16 +22,19 @@ use crate::{
     settlement::Settlement,
 };
 
-/// A snapshot's rules and pages, and the state's fields up to the held deposits.
+/// A snapshot's rules and pages, and the state's fields up to its parameters, which were 32 numbers.
+type Head = (Rules, Vec<Digest>, Digest, Network, [u64; 32]);
+
+/// The fields from there up to the held deposits.
 type Start = (
-    (Rules, Vec<Digest>),
-    (Digest, Network, Params, Vector<Arc<Volume>>, Position, Timestamp, Uptime, RecentBlocks, Motions),
+    (Vector<Arc<Volume>>, Position, Timestamp, Uptime, RecentBlocks, Motions),
     (Vector<Arc<Ceremony>>, Epochs, Bequests, Settlement, Accounts, HeldDeposits),
 );
 
-/// The snapshot in today's encoding. That lists no coins to move after the held deposits, and has more fields at its end.
+/// The snapshot in today's encoding. That has another parameter, no coins to move after the held deposits, and more at its end.
 pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
-    let (_, rest) = postcard::take_from_bytes::<Start>(snapshot).ok()?;
+    let (_, body) = postcard::take_from_bytes::<Head>(snapshot).ok()?;
+    let (_, rest) = postcard::take_from_bytes::<Start>(body).ok()?;
     let (_, end) = postcard::take_from_bytes::<Vec<Coin>>(rest).ok()?;
     let added = crate::encode(&(
         DustAddresses::default(),
@@ -40,7 +43,9 @@ pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
         Turns::default(),
         Remoteness::default(),
     ));
-    Some([&snapshot[..snapshot.len() - rest.len()], end, &added].concat())
+    let (head, param) =
+        (&snapshot[..snapshot.len() - body.len()], crate::encode(&Params::default().payouts_per_turn));
+    Some([head, &param, &body[..body.len() - rest.len()], end, &added].concat())
 }
 
 /// The state as today's rules go on from it.

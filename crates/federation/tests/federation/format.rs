@@ -70,14 +70,17 @@ fn statements_are_encoded_as_documented() {
             ),
         ),
         (Statement::Pause { position: Position(5), pause: true }, "0b 05 01".into()),
-        (Statement::Remoteness { position: Position(5), ms: 105 }, "0c 05 69".into()),
+        (
+            Statement::Remoteness { position: Position(5), ceremony: CeremonyId(2), ms: vec![105, 0, 300] },
+            "0c 05 02 03 69 00 ac02".into(),
+        ),
         (
             Statement::Signed {
                 number: PlanNumber(4),
                 signatures: vec![proof],
-                timing: federation::planner::Timing { total_ms: 120, turn_ms: 45, verdict_ms: 10 },
+                timing: federation::planner::Timing { total_ms: 120, turn_ms: 45, verdict_ms: 10, list: 3 },
             },
-            format!("0a 04 01 40{ee} 78 2d 0a"),
+            format!("0a 04 01 40{ee} 78 2d 0a 03"),
         ),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),

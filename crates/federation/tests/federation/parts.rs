@@ -88,6 +88,29 @@ fn parts_queue_behind_ordinary_payouts_but_wait_for_other_parts() {
     assert!(matches!(second, Event::Deferred { reason: Deferral::AwaitingSignatures, .. }), "{second:?}");
 }
 
+#[test]
+fn parts_that_have_held_others_up_leave_them_twice_as_long() {
+    for is_alone in [true, false] {
+        let mut world = vault(125);
+        world.unsigned.insert(federation::Epoch(0));
+        world.withdraw(400 * COIN);
+        let (planned_at, next) = (world.state.uptime(), world.request(400 * COIN));
+        if !is_alone {
+            world.withdraw(10_000);
+        }
+        world.wait(500);
+        world.unsigned.clear();
+        world.step();
+        let (signed_at, mut deferred_until) = (world.state.uptime(), world.state.uptime());
+        while let Some(Event::Deferred { reason: Deferral::AwaitingSignatures, .. }) = world.ask(&next) {
+            deferred_until = world.state.uptime();
+        }
+        let rest_ms = if is_alone { 0 } else { 2 * signed_at.since(planned_at) };
+        assert!(deferred_until <= signed_at + rest_ms && world.state.uptime() >= signed_at + rest_ms);
+        assert_eq!(world.state.next_sequence().0, 3 - u64::from(is_alone));
+    }
+}
+
 /// The last part settles first, is undone, and settles again after the others.
 #[test]
 fn a_withdrawal_is_unsettled_until_all_its_parts_have_settled_once() {

@@ -101,6 +101,12 @@ pub(crate) fn sweeps(view: &View) -> Vec<Sweep> {
 pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
     let committee = &record.committee;
     let (counted, excluded, absent) = (record.counted_dealers(), record.excluded.iter(), record.absent());
+    let lists = if state.awaits_remoteness(record) { Vec::new() } else { state.early_lists(record) };
+    let early_list = |list: &federation::EarlyList| EarlyList {
+        without: names(committee, |member| list.without.contains(member)),
+        members: names(committee, |member| list.early.contains(member)),
+        trip_ms: list.trip_ms,
+    };
     let mut shown = Ceremony {
         ceremony: record.id,
         epoch: record.epoch,
@@ -121,6 +127,7 @@ pub(crate) fn ceremony(state: &State, record: &ceremony::Ceremony) -> Ceremony {
         in_escrow: names(committee, |member| {
             record.escrows.keys().any(|it| record.unconfirmed(*it).contains(member))
         }),
+        early: lists.iter().map(early_list).collect(),
         awaited: names(committee, |member| record.awaits(member)),
         deadline_in_ms: deadline_in_ms(state, record),
         key_proven: false,

@@ -1,7 +1,7 @@
 //! P4: our answers for payouts whose turn has not come. Every answer leaves through here.
 //!
 //! Whoever holds a payout's signatures can have it mined. Every quorum has an honest member that is not
-//! [early](federation::State::early_members), and that gives its answer only once the ledger has the payouts before. The
+//! [early](federation::planner::Cue), and that gives its answer only once the ledger has the payouts before. The
 //! answer is made beforehand, so that nothing but sending it lies between two turns.
 
 use std::collections::BTreeMap;

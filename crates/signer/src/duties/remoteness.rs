@@ -1,5 +1,5 @@
-//! Tells the log how far we are from the other members, so that the next key can make the furthest
-//! [early](federation::State::early_members).
+//! Tells the log how far we are from each other member, so that the next key can choose its
+//! [early](federation::State::early_lists) ones.
 
 use std::time::Duration;
 
@@ -7,8 +7,12 @@ use federation::Statement;
 
 use crate::{
     Action, Time,
-    duties::{peers::Peers, roles::Roles, step::Step},
-    timing::{DISTANCES_SETTLE_IN, ON_ITS_WAY, PING_WHEN_OVERDUE, SAME_SITE},
+    duties::{
+        peers::Peers,
+        roles::{Role, Roles},
+        step::Step,
+    },
+    timing::{DISTANCES_SETTLE_IN, ON_ITS_WAY, PING_WHEN_OVERDUE, SAME_SITE, millis},
 };
 
 #[derive(Default)]
@@ -26,18 +30,32 @@ impl Remoteness {
             return;
         }
         // A newcomer's word could count only for the key after its first.
-        let founding = roles.next.as_ref().filter(|_| step.state.active().is_none());
-        let measured = roles.active().or(founding).and_then(|role| role.remoteness());
-        let said = step.state.remoteness(&step.me).map(|ms| Duration::from_millis(ms.into()));
-        let is_news = |it: &Duration| said.is_none_or(|said| it.abs_diff(said) > SAME_SITE.max(said / 4));
-        let Some(measured) = measured.filter(is_news) else { return self.differs_since = None };
-        if measured > SAME_SITE
+        let (ceremony, role) = match step.state.active() {
+            Some(active) => (active.ceremony, roles.active()),
+            None => (step.state.newest_ceremony().id, roles.next.as_ref()),
+        };
+        let Some(role) = role.filter(|role| is_news(role, step.state.remoteness(&step.me, ceremony))) else {
+            return self.differs_since = None;
+        };
+        if role.pace.distances().any(|it| it > Some(SAME_SITE))
             && step.since(*self.differs_since.get_or_insert(step.now)) < DISTANCES_SETTLE_IN
         {
             return peers.probe(step, step.ago(PING_WHEN_OVERDUE));
         }
-        let ms = measured.as_millis().try_into().unwrap_or(u16::MAX);
-        step.act(Action::Post(Statement::Remoteness { position: step.state.position(), ms }));
+        let ms = role.pace.distances().map(|it| it.map_or(0, |it| millis(it).max(1))).collect();
+        step.act(Action::Post(Statement::Remoteness { position: step.state.position(), ceremony, ms }));
         *self = Self { differs_since: None, posted_until: step.now + ON_ITS_WAY };
     }
+}
+
+/// Whether a quorum has answered, and we have said nothing, or something else of more members than can be liars.
+fn is_news(role: &Role, said: Option<&[u16]>) -> bool {
+    let Some(said) = said else {
+        return role.pace.distances().filter(Option::is_none).count() <= role.max_faulty;
+    };
+    let differs = |(measured, said): &(Option<Duration>, &u16)| {
+        let said = Duration::from_millis((**said).into());
+        measured.is_some_and(|it| it.abs_diff(said) > SAME_SITE.max(said / 4))
+    };
+    role.pace.distances().zip(said).filter(differs).count() > role.max_faulty
 }

@@ -30,10 +30,6 @@ pub(crate) struct Role {
 }
 
 impl Role {
-    pub fn remoteness(&self) -> Option<Duration> {
-        self.pace.remoteness(self.pace.members().len() - self.max_faulty)
-    }
-
     fn new(step: &Step, peers: &Peers, committee: &Committee) -> Option<Self> {
         let (me, pace) = (committee.member(&step.me)?, Pace::measure(step, peers, committee));
         let before_us =

@@ -77,7 +77,12 @@ fn setting(name: &str, default: usize) -> usize {
 
 fn world<const SIZES: Sizes>(one_way_ms: fn(usize, usize) -> u64) -> World {
     let members = sizes(SIZES).into_iter().sum();
-    let params = Params { max_fee_rate: FeeRate::per_vb(30), batch_interval_ms: 85, ..Params::default() };
+    let params = Params {
+        max_fee_rate: FeeRate::per_vb(30),
+        batch_interval_ms: 85,
+        payouts_per_turn: setting("PER_TURN", 1) as u64,
+        ..Params::default()
+    };
     let mut world = World::unfounded_with(params, members, members, 1_500);
     (world.net.one_way_ms, world.has_near_nodes) = (one_way_ms, true);
     let mut world = world.found(1_500);
@@ -158,16 +163,30 @@ const EQUAL: Sizes = 202_020_202;
 const UNEQUAL: Sizes = 403_030_201;
 
 fn early_sites(world: &World) -> Vec<usize> {
-    let early = world.state.early_members(world.state.newest_ceremony());
+    let early = world.state.early_lists(world.state.newest_ceremony())[0].early;
     early.iter().map(|member| site_of(world.providers.as_ref().unwrap().sizes, member.into())).collect()
 }
 
 #[test]
-fn the_founding_and_a_handover_make_the_furthest_members_early() {
+fn the_founding_and_a_handover_make_those_early_that_come_after_the_nearest_two_sites() {
     let mut world = around_the_world::<UNEQUAL>();
-    assert_eq!(early_sites(&world), [4, 3, 3, 2]);
+    assert_eq!(early_sites(&world), [4, 2, 2, 2]);
     world.rotate(0..13);
-    assert_eq!(early_sites(&world), [4, 3, 3, 2]);
+    assert_eq!(early_sites(&world), [4, 2, 2, 2]);
+}
+
+/// Between the two nearest of the rest, a turn is that far, the node's 12 ms, and two jobs.
+#[test]
+fn soon_after_any_loss_a_turn_takes_one_way_between_the_nearest_two_that_are_left() {
+    for (site, one_way_ms) in [55, 45, 35, 35, 35].into_iter().enumerate() {
+        let mut world = around_the_world::<EQUAL>();
+        let lost = members_at(&world, site);
+        burst(&mut world, &lost);
+        load(&mut world, 10, 2_000);
+        let (first, _) = (world.payouts().count(), load(&mut world, 20_000, 150));
+        let taken = Vec::from_iter(world.payouts().skip(first).map(|it| world.taken[&it.txid]));
+        assert!(taken[8] - taken[4] <= 4 * ms(one_way_ms + 14), "provider {site}: {taken:?}");
+    }
 }
 
 /// It takes four payouts. Between the east and the west a turn is 35 ms, the node's 12, and two jobs.
@@ -177,10 +196,11 @@ fn a_turn_takes_one_way_between_two_providers() {
     assert!(first <= 145 && last <= first + 3 * 49, "{first} to {last} ms");
 }
 
-/// A burst takes about as long at the very moment of the loss as later, and no session has to be repeated. The shortest
+/// With one list, a burst takes about as long at the very moment of the loss as later, and no session has to be repeated. The shortest
 /// timeout here is 200 ms.
 #[track_caller]
 fn costs_no_timeout(mut world: World, site: usize) {
+    world.keeps_first_list = true;
     let (lost, hedges) = (members_at(&world, site), world.net.total(|it| it.hedges));
     let at_loss = burst(&mut world, &lost);
     assert_eq!(world.net.total(|it| it.hedges), hedges, "provider {site}");

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use federation::{PlanNumber, State, Statement, vault::Flight};
+use federation::{PlanNumber, State, Statement, planner::Timing, vault::Flight};
 use service::Retry;
 
 use super::Signed;
@@ -71,7 +71,7 @@ impl Publisher {
             if self.waves.has_come(number, if it.is_ours { 0 } else { role.place.max(1) })
                 && step.may_post(self.posts.entry(*number).or_default())
             {
-                post(step, *number, it);
+                post(step, roles, *number, it);
             }
         }
         // A rise in fees can leave a whole sweep stuck, and every node verifies what is posted. So members post one
@@ -85,7 +85,7 @@ impl Publisher {
             let chosen = own.or_else(|| reshapes.get(role.place % reshapes.len().max(1)));
             self.reshape_due_at =
                 Some(step.now + RESHAPE_POST_GAP * if chosen.is_some() { members(state) } else { 1 });
-            chosen.into_iter().for_each(|(number, it)| post(step, **number, it));
+            chosen.into_iter().for_each(|(number, it)| post(step, roles, **number, it));
         }
     }
 }
@@ -94,10 +94,20 @@ fn members(state: &State) -> u32 {
     state.active().map_or(1, |active| active.committee.members.len() as u32)
 }
 
-fn post(step: &mut Step, number: PlanNumber, signed: &Signed) {
+/// The list for the largest site of which most are late, or else the first.
+fn best_list(state: &State, roles: &Roles, number: PlanNumber) -> Option<u8> {
+    let planned = &state.vault().flight(number)?.planned;
+    let late = roles.to_sign(planned)?.pace.late();
+    let lists = (0..).zip(state.early_lists(state.sharing(planned.signer)));
+    let lost = lists.filter(|(_, list)| 2 * list.without.without(late).len() < list.without.len());
+    lost.max_by_key(|(_, list)| list.without.len()).map(|(place, _)| place)
+}
+
+fn post(step: &mut Step, roles: &Roles, number: PlanNumber, signed: &Signed) {
+    let list = best_list(step.state, roles, number).unwrap_or(0);
     step.act(Action::Post(Statement::Signed {
         number,
         signatures: signed.signatures.clone(),
-        timing: signed.timing,
+        timing: Timing { list, ..signed.timing },
     }));
 }
