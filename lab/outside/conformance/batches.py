@@ -151,7 +151,7 @@ def check(facts: Facts) -> Iterator[tuple[str, object, object]]:
     batches = groupby(zip(facts.payments, facts.accepted), lambda pair: pair[0].txid)
     firsts = [(txid, next(pairs)[1]) for txid, pairs in batches if txid in facts.planned_at]
     signers = {plan["txid"]: plan["signer"] for plan in facts.plans}
-    in_parts = {payment.txid for payment in facts.payments if len(payment.parts) > 1}
+    in_parts = {plan["txid"] for plan in facts.plans if plan["part"]}
     # The record does not say which list a payout had.
     trips = [each["trip_ms"] for ceremony in facts.ceremonies for each in ceremony["early"]]
     soonest, latest = pacing(facts, in_parts, max(trips)), pacing(facts, in_parts, min(trips))
