@@ -209,3 +209,6 @@ Each numbered file records one decision: the problem, the options with their fig
 | 161 | [A sponsor out of its own way](161-a-sponsor-out-of-its-own-way.md) | An eviction pays all that Bitcoin asks, by the smallest transaction that can make it. | Yes |
 | 175 | [A leader's share and quota](175-a-leaders-share-and-quota.md) | Junk comes out of its leader's one share, and a leader must serve voters' queues with most of the budget. | Yes |
 | 176 | [Notarized blocks at a start](176-notarized-blocks-at-a-start.md) | Witnesses hand over the blocks that they have voted to finalize, and a starting engine goes on from the last. | Yes |
+| 180 | [A release votes only under its own rules](180-a-release-votes-only-under-its-rules.md) | Each upgrade raises the votes' epoch, and the new release reads the old engine's last blocks. | Yes |
+| 181 | [Links that outlast a segment](181-links-that-outlast-a-segment.md) | Each message names its segment, and a replica keeps those that come early. | Yes |
+| 182 | [Offers from the archive](182-offers-from-the-archive.md) | A later replica also offers the segments that it has pruned. | Yes |

@@ -21,7 +21,8 @@ The first form of that test timed out once in 21 runs, and its message was not k
 
 **Left,** although a rule could save it. A holder also says nothing if:
 
-- it has dropped or pruned that segment. Keeping each segment's last certificate would do, at the price of dialling every former address for ever;
+- it is a signer, and has dropped that segment. It does so only once archives hold it, and a replica [offers those](../182-offers-from-the-archive.md). Keeping each last certificate would do, but every signer would dial every former address for ever;
+- it is a replica, and has that segment neither on its disk nor verified in its archive;
 - it is a replica, a later segment has begun, and no block yet shows that t members report the end;
 - it is a replica that knows that a cut ended the segment, and the old nodes lack the cut's file.
 

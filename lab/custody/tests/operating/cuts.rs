@@ -93,7 +93,7 @@ impl Founders {
         for role in ["signer", "bulletin"] {
             self.operators[DAVE].hot.kill(role).await;
         }
-        // From rules 4 on, a stop asks about restored folders, and the replicas wait for those who are missing.
+        // From rules 4 on, a stop asks about restored folders.
         let is_careful = rules.0 >= 4;
         let (mut positions, promise) = (Vec::new(), if is_careful { "--not-restored" } else { "" });
         for index in [ALICE, BOB, CAROL] {
@@ -115,7 +115,8 @@ impl Founders {
             self.operators[index].hot.step("cut-install").await;
         }
         self.operators[ALICE].hot.start("gateway");
-        for operator in self.operators[..DAVE].iter().filter(|_| is_careful) {
+        // Under rules 4 the replicas then wait for those who are missing. Later ones know that they have run all along.
+        for operator in self.operators[..DAVE].iter().filter(|_| rules == Rules(4)) {
             // It may vote only if it has heard two signers as caught up, before those took the cut. But a process that
             // has come through an upgrade still knows that it has run since before the cut, and so has forgotten no vote.
             let waits_or_may_vote = async || {

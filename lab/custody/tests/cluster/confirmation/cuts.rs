@@ -124,14 +124,16 @@ fn since_the_cut(devnet: &Devnet, node: &str) -> Result<(String, String)> {
     Ok((time.into(), later.into()))
 }
 
-/// A replica that takes the cut before s1 and s2 do can hear them as caught up, and then needs no waiver. Any other must wait.
+/// A replica that takes the cut before s1 and s2 do can hear them as caught up, and then needs no waiver. Nor does one
+/// whose process has run since before the cut. Any other must wait.
 async fn waive_after_the_cut(devnet: &Devnet, replicas: &[&str], awaited: &str) -> Result<()> {
     let first_signer = since_the_cut(devnet, "s1")?.0.min(since_the_cut(devnet, "s2")?.0);
     await_words(devnet, replicas, "has taken a cut").await?;
     for name in replicas {
         let waits_or_may_vote = async || {
             let (time, later) = since_the_cut(devnet, name)?;
-            let votes = time < first_signer && later.contains("voting height");
+            let has_run = fs::read_to_string(devnet.dir().join(name).join("log"))?.contains("starting anew");
+            let votes = (has_run || time < first_signer) && later.contains("voting height");
             Ok((votes || devnet.node(name)?.awaited().await.as_deref() == Some(awaited)).then_some(()))
         };
         eventually(&format!("{name} to wait for {awaited}"), waits_or_may_vote).await?;
