@@ -152,9 +152,11 @@ async fn a_reader_catches_up_with_a_log_that_grows_on_slow_disks() {
             sleep(Duration::from_millis(10)).await;
         }
     };
+    // One sync serves several blocks, so those two may be there already.
     tokio::select! {
-        () = two_blocks => panic!("the log grows, but its reader is never caught up"),
+        biased;
         () = caught_up => {}
+        () = two_blocks => panic!("the log grows, but its reader is never caught up"),
     }
 
     // The two that are left still answer, and must not go on calling the log live.
