@@ -2,8 +2,11 @@
 //!
 //! Low priority alone lets those threads fill every run queue, and a payout needs a processor in every member of a quorum,
 //! several times over. Members learn of it together, so their sweeps all stop together. A thread earns its stops by waiting
-//! in the kernel's run queue. So it never stops on a machine that has room, even if a hypervisor takes time away, which
-//! stopping would not give back (journal/149-one-rule-for-the-sweep.md).
+//! in the kernel's run queue. So it soon ceases to stop on a machine that has room, even if a hypervisor takes time away,
+//! which stopping would not give back (journal/149-one-rule-for-the-sweep.md).
+//!
+//! Processors count as scarce until work has shown that they are not, since all members begin to sweep at the same moment:
+//! a thread starts with full savings, and further ones join it only then (journal/190-scarce-until-shown-otherwise.md).
 
 use std::{
     fs::File,
@@ -20,11 +23,16 @@ const STOPS_PER_WAIT: u32 = 4;
 const STOPS_PER_WORK: u32 = 7;
 /// It can save up this much, which is enough for a payout that needs a second session.
 const MAX_SAVED: Duration = Duration::from_millis(300);
+/// This much work in a row that has earned nothing shows that there is room for one more thread.
+const EASE_PER_THREAD: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Gate {
     is_shut: Mutex<bool>,
     opened: Condvar,
+    /// The work that all threads have done since one was last kept waiting.
+    ease: Mutex<Duration>,
+    eased: Condvar,
 }
 
 impl Gate {
@@ -42,12 +50,29 @@ impl Gate {
         drop(self.opened.wait_timeout_while(is_shut, account.saved, |is_shut| *is_shut));
         account.saved = account.saved.saturating_sub(began.elapsed());
     }
+
+    /// Waits until there is room for a thread beside this many others. The first never waits.
+    pub fn await_room(&self, others: usize) {
+        let ease = self.ease.lock().expect("a panic ends the process");
+        drop(self.eased.wait_while(ease, |ease| *ease < EASE_PER_THREAD * others as u32));
+    }
+
+    /// Takes note of how the thread's last job went.
+    pub fn settle(&self, account: &mut Account) {
+        let (at_ease, mut ease) = (account.earn(), self.ease.lock().expect("a panic ends the process"));
+        let rooms = |ease: Duration| ease.as_nanos() / EASE_PER_THREAD.as_nanos();
+        let before = rooms(*ease);
+        *ease = at_ease.map_or(Duration::ZERO, |ran| *ease + ran);
+        if rooms(*ease) > before {
+            self.eased.notify_all();
+        }
+    }
 }
 
 /// For how long one thread may stop.
 #[derive(Default)]
 pub(super) struct Account {
-    /// None where the system keeps no such figures. Only the thread's priority then makes it give way.
+    /// None where the system keeps no such figures. The sweep then has one thread, which gives way by its priority.
     figures: Option<File>,
     /// For how long it had run, and had waited for a processor, when we last looked.
     last: [Duration; 2],
@@ -56,18 +81,19 @@ pub(super) struct Account {
 
 impl Account {
     pub fn of_this_thread() -> Self {
-        let mut account = Self { figures: File::open("/proc/thread-self/schedstat").ok(), ..Self::default() };
+        let figures = File::open("/proc/thread-self/schedstat").ok();
+        let mut account = Self { figures, saved: MAX_SAVED, ..Self::default() };
         account.last = account.read().unwrap_or_default();
         account
     }
 
-    /// Whether processors have been scarce since the last call. If so, the thread has earned more.
-    pub fn was_kept_waiting(&mut self) -> bool {
-        let Some(now) = self.read() else { return false };
+    /// Adds what the thread has earned since the last call. If that is nothing, returns for how long it ran.
+    fn earn(&mut self) -> Option<Duration> {
+        let now = self.read()?;
         let [ran, waited] = [0, 1].map(|it| now[it].saturating_sub(self.last[it]));
         let earned = (STOPS_PER_WAIT * waited.saturating_sub(ran / USUAL_PARTS)).min(STOPS_PER_WORK * ran);
         (self.last, self.saved) = (now, MAX_SAVED.min(self.saved + earned));
-        !earned.is_zero()
+        earned.is_zero().then_some(ran)
     }
 
     fn read(&self) -> Option<[Duration; 2]> {
@@ -85,13 +111,34 @@ mod tests {
 
     const HOUR: Duration = Duration::from_secs(3_600);
 
-    fn earned_ms(ran_ms: u64, waited_ms: u64) -> u128 {
+    fn account_after(ran_ms: u64, waited_ms: u64) -> Account {
         let file = tempfile::tempfile().unwrap();
         file.write_all_at(format!("{ran_ms}000000 {waited_ms}000000 1\n").as_bytes(), 0).unwrap();
-        let mut account = Account { figures: Some(file), ..Account::default() };
-        assert_eq!(account.was_kept_waiting(), !account.saved.is_zero());
-        assert!(!account.was_kept_waiting(), "the same wait counted twice");
+        Account { figures: Some(file), ..Account::default() }
+    }
+
+    fn earned_ms(ran_ms: u64, waited_ms: u64) -> u128 {
+        let mut account = account_after(ran_ms, waited_ms);
+        assert_eq!(account.earn().is_none(), !account.saved.is_zero());
+        assert_eq!(account.earn(), Some(Duration::ZERO), "the same wait counted twice");
         account.saved.as_millis()
+    }
+
+    #[test]
+    fn processors_are_scarce_until_work_in_a_row_has_found_them_free() {
+        assert_eq!(Account::of_this_thread().saved, MAX_SAVED);
+        let gate = Gate::default();
+        let ease_after = |ran_ms, waited_ms| {
+            gate.settle(&mut account_after(ran_ms, waited_ms));
+            gate.ease.lock().unwrap().as_millis()
+        };
+        gate.await_room(0);
+        std::thread::scope(|scope| {
+            let second = scope.spawn(|| gate.await_room(1));
+            assert_eq!([ease_after(150, 0), ease_after(8, 5), ease_after(150, 30)], [150, 0, 150]);
+            assert!(!second.is_finished());
+            assert_eq!(ease_after(50, 0), 200);
+        });
     }
 
     #[test]
