@@ -1,10 +1,10 @@
 //! A coin: an unspent output under one of our keys. A deposit is one that someone else has made.
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AddressNumber, Epoch, Height, Key};
+use crate::{AddressNumber, Epoch, Height, Key, paged_set::Record};
 
 /// An output of ours. Coins sort by amount.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -24,6 +24,28 @@ impl Coin {
     /// A coin at a key's own address.
     pub fn new(amount: Amount, outpoint: OutPoint) -> Self {
         Self { amount, outpoint, number: AddressNumber(0) }
+    }
+}
+
+impl Record<48> for Coin {
+    fn to_bytes(self) -> [u8; 48] {
+        let mut bytes = [0; 48];
+        bytes[..8].copy_from_slice(&self.amount.to_sat().to_le_bytes());
+        bytes[8..40].copy_from_slice(self.outpoint.txid.as_byte_array());
+        bytes[40..44].copy_from_slice(&self.outpoint.vout.to_le_bytes());
+        bytes[44..].copy_from_slice(&self.number.0.to_le_bytes());
+        bytes
+    }
+
+    fn from_bytes(bytes: &[u8; 48]) -> Self {
+        fn at<const N: usize>(bytes: &[u8; 48], start: usize) -> [u8; N] {
+            *bytes[start..].first_chunk().expect("each field is within the record")
+        }
+        Self {
+            amount: Amount::from_sat(u64::from_le_bytes(at(bytes, 0))),
+            outpoint: OutPoint::new(Txid::from_byte_array(at(bytes, 8)), u32::from_le_bytes(at(bytes, 40))),
+            number: AddressNumber(u32::from_le_bytes(at(bytes, 44))),
+        }
     }
 }
 

@@ -62,9 +62,13 @@ impl State {
         if self.last_cut.relieved.contains(&record.epoch) {
             return true;
         }
-        let reported = || reached_by_threshold(&record.committee, |card| self.reported_position(card));
+        let is_reported = |activation| {
+            let mut past =
+                record.committee.members.iter().filter(|it| self.reported_position(it) >= Some(activation));
+            past.nth(record.committee.threshold() - 1).is_some()
+        };
         let successor = self.epoch(record.epoch + 1);
-        let is_done = |activation| reported() >= Some(activation) || self.is_before_confirmation(activation);
+        let is_done = |activation| is_reported(activation) || self.is_before_confirmation(activation);
         record.retired_time.is_some() || successor.is_some_and(|next| is_done(next.activated_at))
     }
 
@@ -76,12 +80,10 @@ impl State {
     /// The activation, or the cut after it, that this member has yet to report, if a relief waits for that.
     pub fn unreported_activation(&self, identity: &Key) -> Option<Position> {
         let own = self.unretired_epochs().filter(|it| it.committee.member(identity).is_some());
-        let awaited = own.filter(|it| !self.is_relieved(it)).filter_map(|it| self.epoch(it.epoch + 1));
+        let mut activations =
+            own.filter_map(|it| Some((it, self.epoch(it.epoch + 1)?.activated_at.max(self.term_start()))));
         let reported = self.reported_in_term(identity);
-        awaited
-            .map(|next| next.activated_at.max(self.term_start()))
-            .next_back()
-            .filter(|it| reported < Some(*it))
+        activations.rfind(|(record, at)| reported < Some(*at) && !self.is_relieved(record)).map(|(_, at)| at)
     }
 
     /// Tells of a member whether it may sign with this epoch's key, before its block is confirmed, a transaction that was

@@ -4,11 +4,14 @@
 //! its id, then 128 bits of the hash of its id and account. A collision would pay nothing twice, but it would skip the
 //! later request with no refusal. So it must be too dear even for an attacker who chooses both requests.
 
-use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Key, Request, RequestId, Timestamp};
+use crate::{
+    Key, Request, RequestId, Timestamp,
+    page::Page,
+    paged_set::{PagedSet, Record},
+};
 
 /// Refusals are free, and millions can be made to expire at once. A block forgets this many, which is more than it can add.
 const MAX_REFUSALS_FORGOTTEN: usize = 10_000;
@@ -35,10 +38,22 @@ impl Mark {
     }
 }
 
+impl Record<22> for Mark {
+    fn to_bytes(self) -> [u8; 22] {
+        std::array::from_fn(|at| if at < 6 { self.time[at] } else { self.hash[at - 6] })
+    }
+
+    fn from_bytes(bytes: &[u8; 22]) -> Self {
+        Self { time: std::array::from_fn(|at| bytes[at]), hash: std::array::from_fn(|at| bytes[6 + at]) }
+    }
+}
+
+type Marks = PagedSet<Mark, 22>;
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Decided {
-    accepted: OrdSet<Mark>,
-    refused: OrdSet<Mark>,
+    accepted: Marks,
+    refused: Marks,
 }
 
 pub(crate) fn mark(request: &Request) -> Mark {
@@ -63,22 +78,30 @@ impl Decided {
     }
 
     pub(crate) fn count(&self) -> u64 {
-        (self.accepted.len() + self.refused.len()) as u64
+        self.accepted.count() + self.refused.count()
+    }
+
+    pub(crate) fn pages(&self) -> [Vec<&Page>; 2] {
+        [self.accepted.pages(), self.refused.pages()]
+    }
+
+    /// Gives marks from a snapshot those pages. `None` if they do not fit.
+    pub(crate) fn fill(&mut self, next: &mut impl FnMut() -> Vec<Page>) -> Option<()> {
+        self.accepted.fill(next()).and(self.refused.fill(next()))
     }
 
     /// Forgets marks from before this time, and gives all such marks of accepted requests.
     pub(crate) fn forget(&mut self, before: Timestamp) -> Vec<Mark> {
-        take_before(&mut self.refused, before).take(MAX_REFUSALS_FORGOTTEN).for_each(drop);
-        take_before(&mut self.accepted, before).collect()
+        take_before(&mut self.refused, before, MAX_REFUSALS_FORGOTTEN);
+        take_before(&mut self.accepted, before, usize::MAX)
     }
 }
 
-fn take_before(marks: &mut OrdSet<Mark>, before: Timestamp) -> impl Iterator<Item = Mark> {
-    let is_older = move |mark: &&Mark| mark.time() < before;
-    std::iter::from_fn(move || {
-        marks.get_min().filter(is_older)?;
-        marks.remove_min()
-    })
+fn take_before(marks: &mut Marks, before: Timestamp, most: usize) -> Vec<Mark> {
+    let older = marks.upward_from(Mark::default()).take_while(|mark| mark.time() < before);
+    let older = Vec::from_iter(older.take(most));
+    older.iter().for_each(|mark| _ = marks.remove(*mark));
+    older
 }
 
 #[cfg(test)]
@@ -89,7 +112,8 @@ mod tests {
     fn refusals_that_expire_together_are_forgotten_over_several_blocks() {
         let marks =
             (0..=MAX_REFUSALS_FORGOTTEN as u128).map(|it| Mark { time: [0; 6], hash: it.to_be_bytes() });
-        let mut decided = Decided { accepted: OrdSet::new(), refused: marks.collect() };
+        let mut decided = Decided::default();
+        marks.for_each(|mark| _ = decided.refused.insert(mark));
         let left = [(); 2].map(|()| (decided.forget(Timestamp(1)).len(), decided.count()));
         assert_eq!(left, [(0, 1), (0, 0)]);
     }

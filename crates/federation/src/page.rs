@@ -14,7 +14,7 @@ pub const SLOTS: usize = 1 << 14;
 pub const MAX_BYTES: usize = 32 * SLOTS;
 
 /// Bytes that never change, and that clones share. A state's encoding leaves them out.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Page {
     #[serde(skip)]
     shared: Arc<(Box<[u8]>, OnceLock<Digest>)>,

@@ -36,6 +36,9 @@ const FREE_PERCENT: u64 = 45;
 pub(super) const MOVE_WORTH: u64 = 4;
 /// Unsettled reshapes fill this many blocks beyond `confirmation_depth`, so that the ledger limits a sweep, and not settlement.
 const WINDOW_BLOCKS: u64 = 2;
+/// And one more for each of these times that a block does not exceed. Across the world, that is what it takes to sign a
+/// sweep, and to agree on its block (journal/192-the-sweep-after-a-loss.md).
+const WINDOW_MS: [u64; 2] = [1_000, 2_000];
 /// A lack of coins hurries only a key that holds one part in this many of the vault. Dust would help no request, and
 /// whoever sent it could otherwise have it swept in a spike.
 const HELPFUL_PARTS: u64 = 10;
@@ -109,7 +112,8 @@ impl State {
         // Nor may merges that wait for cheap fees hold up a sweep.
         let ahead =
             || all().filter(|(route, _)| signer == self.active_epoch() || route.signer != route.destination);
-        let window = (self.params.confirmation_depth + WINDOW_BLOCKS) * self.params.block_vbytes;
+        let in_transit = WINDOW_MS.iter().filter(|ms| self.params.block_interval_ms <= **ms).count() as u64;
+        let window = (self.params.confirmation_depth + WINDOW_BLOCKS + in_transit) * self.params.block_vbytes;
         if ahead().map(|(_, load)| load.vbytes).sum::<u64>() + self.params.max_vbytes() > window {
             return None;
         }

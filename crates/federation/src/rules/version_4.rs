@@ -45,7 +45,13 @@ pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     ));
     let (head, param) =
         (&snapshot[..snapshot.len() - body.len()], crate::encode(&Params::default().payouts_per_turn));
-    Some([head, &param, &body[..body.len() - rest.len()], end, &added].concat())
+    with_no_shares(&[head, &param, &body[..body.len() - rest.len()], end, &added].concat())
+}
+
+/// Adds the list of other parts' pages, which is empty: only accounts had any.
+fn with_no_shares(snapshot: &[u8]) -> Option<Vec<u8>> {
+    let (_, state) = postcard::take_from_bytes::<(Rules, Vec<Digest>)>(snapshot).ok()?;
+    Some([&snapshot[..snapshot.len() - state.len()], &[0], state].concat())
 }
 
 /// The state as today's rules go on from it.

@@ -56,7 +56,7 @@ impl State {
             })
             .collect();
         self.pool_lost_young_coins();
-        self.vault.orphan(lost.iter().flat_map(|block| &block.transactions));
+        self.vault.orphan(lost.iter().flat_map(|block| block.transactions()));
         self.count_losses();
         self.emit(Event::Resumed { height });
     }

@@ -1,18 +1,19 @@
-//! Accounts in their hundreds of thousands, against a plain model.
+//! What lies in pages: accounts in their hundreds of thousands, against a plain model, and coins.
 
 use std::collections::BTreeSet;
 
 use federation::{
-    Amount, Genesis, Key, Params, State,
+    Amount, Digest, Epoch, Genesis, Key, Params, State,
     accounts::{Accounts, MAX_CHANGES},
     genesis::BalancesFile,
+    governance::Action,
     page::{self, Page, SLOTS},
     state::BadSnapshot,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::world::World;
+use crate::world::{BTC, World};
 
 const FOUNDERS: usize = 2 * SLOTS;
 
@@ -112,4 +113,44 @@ fn a_snapshot_takes_only_the_pages_that_it_names() {
     for wrong in [&[first][..], &[second, first], &[first, other], &[first, second, second]] {
         assert_eq!(restore(wrong), Some(BadSnapshot::Damaged));
     }
+}
+
+/// What a snapshot must write, if these pages are on the disk. They then include its own.
+fn written(state: &State, stored: &mut BTreeSet<Digest>) -> usize {
+    let new = state.pages().filter(|page| stored.insert(page.name()));
+    state.snapshot().len() + new.map(|page| page.bytes().len()).sum::<usize>()
+}
+
+#[test]
+fn no_snapshot_writes_free_or_swept_coins_again_and_a_restored_state_rewinds_alike() {
+    const COINS: u64 = 20_000;
+    // Most of the value is in pieces, so nothing is merged.
+    let coins = Vec::from_iter((0..COINS).map(|it| if it < 400 { BTC } else { 100_000 + it }));
+    let mut world = World::funded(Params::default(), &coins);
+    let (mut stored, all) = (BTreeSet::new(), 48 * COINS as usize);
+    assert!(written(&world.state, &mut stored) > all / 2);
+    world.withdraw(50_000);
+    world.wait(500);
+    world.settle();
+    let again = written(&world.state, &mut stored);
+    assert!(again < all / 4, "{again} bytes");
+
+    let (fork, free) = (world.tip(), world.state.vault().pool(Epoch(0)).unwrap().count());
+    world.rotate(4..8);
+    world.wait(2_000);
+    world.advance(20);
+    assert!(world.state.vault().pool(Epoch(0)).is_none());
+    assert!(written(&world.state, &mut stored) > all / 2, "a rewind needs the sweeps' inputs");
+    world.advance(1);
+    let again = written(&world.state, &mut stored);
+    assert!(again < all / 4, "{again} bytes");
+
+    world.twin = Some(world.state.restore_with(&world.state.snapshot(), copies(&world.state)).unwrap());
+    world.reorganise((world.tip().0 - fork.0) as usize);
+    (0..25).for_each(|_| world.mine_these(Vec::new()));
+    world.report();
+    world.vote(Action::Resume { height: fork });
+    let flights = world.state.vault().flights().filter(|it| it.orphaned && it.planned.signer == Epoch(0));
+    assert_eq!(flights.map(|it| it.planned.inputs.len() as u64).sum::<u64>(), free);
+    assert_eq!(world.twin.as_ref().unwrap().snapshot(), world.state.snapshot());
 }

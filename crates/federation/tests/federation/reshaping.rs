@@ -353,7 +353,7 @@ fn hand_over_many_coins(block_ms: u64, share: usize) {
             assert!(events.iter().filter(|it| matches!(it, Event::Planned { .. })).count() <= share + 1);
         }
         let sweeps = world.state.vault().flights().filter(|it| it.planned.purpose == Purpose::Sweep);
-        assert!(sweeps.map(|it| it.planned.vbytes).sum::<u64>() <= 8 * 100_000);
+        assert!(sweeps.map(|it| it.planned.vbytes).sum::<u64>() <= 10 * 100_000);
         world.advance(1);
     }
 }

@@ -49,15 +49,18 @@ async fn crowd() -> (Site, bulletin::Replica, Snapshot, [Page; 2]) {
     }
     let update =
         until(&mut site.follow(unconfirmed()).await, |it| it.state.position().0 == last).await.unwrap();
-    let pages = update.state.pages().cloned().collect::<Vec<_>>().try_into().ok().expect("two pages");
+    let pages = Vec::from_iter(update.state.pages().cloned()).last_chunk().cloned().expect("two pages");
     (site, replica, Snapshot { state: update.state, hash: update.hash }, pages)
 }
 
-/// A source with this snapshot, and these bytes under these pages' names. It notes the pages that it is asked for.
+/// A source with this snapshot, and these bytes under these pages' names, and the true pages of requests, which come
+/// before the accounts' two. It notes the pages that it is asked for.
 async fn source(snapshot: &Snapshot, pages: &[(&Page, &[u8])]) -> (String, Arc<Mutex<Vec<Digest>>>) {
     let (checkpoint, bytes) = snapshot.encode();
     let mut files: BTreeMap<_, _> =
         pages.iter().map(|(page, bytes)| (format!("/pages/{}", page.name()), bytes.to_vec())).collect();
+    let of_requests = snapshot.state.pages().take(snapshot.state.pages().count() - 2);
+    files.extend(of_requests.map(|page| (format!("/pages/{}", page.name()), page.bytes().to_vec())));
     files.insert("/snapshots".into(), checkpoint.to_string().into());
     files.insert(format!("/snapshots/{checkpoint}"), bytes);
     let asked = Arc::<Mutex<Vec<Digest>>>::default();

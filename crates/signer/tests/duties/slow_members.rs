@@ -19,9 +19,13 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 ];
 
 fn at_activation() -> World {
-    let mut world = World::unfounded(MEMBERS, MEMBERS, COINS);
+    at_activation_with(COINS)
+}
+
+fn at_activation_with(coins: u64) -> World {
+    let mut world = World::unfounded(MEMBERS, MEMBERS, coins);
     world.net.one_way_ms = |from, to| ROUND_TRIPS_MS[from % 5][to % 5] / 2;
-    let mut world = world.found(COINS);
+    let mut world = world.found(coins);
     world.has_near_nodes = true;
     world.rotate(0..MEMBERS);
     world.net.nodes.iter_mut().for_each(|node| node.own_cost = Some(COST));
@@ -72,4 +76,21 @@ fn a_lost_providers_sweeps_do_not_wait_behind_newer_ones() {
         swept(world) > 0 && sweeps(world).take(MEMBERS).all(|it| world.taken.contains_key(&it.txid))
     });
     assert!(swept(&world) < COINS * 3 / 8, "{} coins went before them", swept(&world));
+}
+
+#[test]
+fn a_provider_that_is_lost_in_mid_sweep_costs_each_stalled_session_one_more() {
+    let mut world = at_activation_with(3 * COINS);
+    world.run_until("two thirds", |world| swept(world) >= 2 * COINS);
+    let is_left = |node: &usize| node % 5 != 1;
+    let started = |world: &World| -> u64 {
+        let left = (0..MEMBERS).filter(is_left);
+        left.map(|node| world.net.nodes[node].signer.as_ref().unwrap().status().sessions).sum()
+    };
+    (1..MEMBERS).step_by(5).for_each(|node| world.net.nodes[node].paused = true);
+    let (before, unswept) = (started(&world), (3 * COINS - swept(&world)).div_ceil(165));
+    let took = world.run_until("the sweep", |world| swept(world) >= 3 * COINS * 99 / 100);
+    let sessions = started(&world) - before;
+    println!("{sessions} sessions for {unswept} sweeps in {took:?}");
+    assert!(sessions <= unswept + 3 * MEMBERS as u64, "{sessions} sessions for {unswept} sweeps");
 }

@@ -1,0 +1,45 @@
+# 190. Processors are scarce until shown otherwise
+
+**A hundred signers at one site on one host wait 193 to 241 ms again.** With [entry 149](149-one-rule-for-the-sweep.md)'s rule they had waited up to 1,283.
+
+## The cause
+
+A sweep's thread earns its stops by waiting in the run queue. It began with none saved, and each signer had four such threads, each with savings of its own.
+All members begin to sweep at the same moment. So 400 threads passed a shut gate on 32 vCPUs, and each further one did so again after its second away.
+
+These are the means of the slowest 1% in ms, by `--timings`, in three runs with that rule. The payout's own session was late, or one before it, and the log with them.
+
+| Stage | | | |
+|---|---|---|---|
+| its batch waits for a block | 337 | 166 | 105 |
+| earlier payouts are taken | 249 | 114 | |
+| sessions that did not finish first | | 173 | |
+| until the answers are in | 469 | 63 | 109 |
+| the wait | 1,239 | 604 | 353 |
+
+## The rule
+
+**Processors count as scarce until work has shown that they are not.** A thread begins with 300 ms saved. A second joins once 200 ms of work in a row have earned no stop, a third after 400, and any wait in the run queue sends them away again. That replaces the second for which a thread stayed away.
+On a signer's own machine this costs 300 ms of stops once in a thread's life. A host that is full never shows such ease.
+
+## The trials
+
+`custody bench handover --signers 100 --depositors 20000 --warm-up 2 --set confirmation_depth=2 --set grace_blocks=2` ran in turn on seeds 1900 to 1902, on 32 vCPUs (AMD EPYC). All but the first row are [switches](190-trials.patch) on `fa04af96`, before the standing leader. Every run that ended was correct.
+
+| At one site | Wait, ms | Sweep, s | Signers' time, s |
+|---|---|---|---|
+| `3cf1f59e` | 247; 293; 268 | 7.0; 6.5; 5.5 | 210; 198; 195 |
+| entry 149, with `--timings` | **1,283; 650; 357** | 9.2; 5.4; 6.0 | 256; 194; 199 |
+| **one thread, with 300 ms saved** | 241; 193; 233 | 7.0; 6.3; 6.0 | 211; 208; 200 |
+| that, earning twice as much, and up to 12 times its work | 239; 217; 224 | 6.1; 6.5; 5.5 | 200; 213; 175 |
+
+We did not separate the savings from the threads. Higher earnings gain nothing clear, and would weaken the bound on starving.
+
+| With `--network providers --burst 1000 --fault lose-provider` | Wait, ms | Sweep, s |
+|---|---|---|
+| one thread, with 300 ms saved | 1,271; 1,618; 1,752 | 13.3; 16.8; 12.9 |
+| one thread that never stops | 1,258; 961; 1,509 | 13.2; 12.6; 15.7 |
+| the first, and a member is late 600 ms later, so teams seldom change | 1,943; 1,551; 1,318 | 17.5; 13.3; 13.1 |
+
+**We did not find why the sweep at providers is a fifth longer on one host.** Entry 149 suspected the stops and [the changes of team](150-slow-members-in-a-sweep.md), and taking either away changed nothing: each row has two runs near 13 s, and one that was slow in all its figures. Other tenants took 107 to 180 s from each set of four runs.
+Our script ended `3cf1f59e`'s three runs after 70 s, which was too soon, so this machine has no figure for it.
