@@ -1,7 +1,7 @@
 # 149. One rule for the sweep's threads
 
 **With a machine for each node, 500,000 coins now take 34 s, where they took 63.** That is with [entry 150](150-slow-members-in-a-sweep.md). The default case is unchanged.
-**The price falls on a hundred signers that share a host:** at one site they wait three times as long, and at providers they sweep a fifth longer. No rule that we tried was best everywhere.
+**The price falls on a hundred signers that share a host:** at one site they wait three times as long, and at providers they sweep a fifth longer. No rule that we tried was best everywhere. [Entry 190](190-scarce-until-shown-otherwise.md) has since mended the waits.
 
 ## The problem
 

@@ -25,6 +25,7 @@ Unsettled sweeps could fill `confirmation_depth` + 2 = 8 blocks, and new ones ar
 By the table that is 2.0 s to the ledger, half a second for the next block, 5 s to be buried, and 1 s for the two rounds of the log that agree on a block and fetch it. With blocks on whole seconds that makes 9 s, and 8 ÷ 9 of 17,400 is 15,500.
 
 **The window now has one more block if blocks come within 2 s, and two within 1 s.** Bitcoin's stays, since every block more is a block of sweeps at an old fee rate. [Entry 150](150-slow-members-in-a-sweep.md) saw no gain from this in virtual time, where the log is quick.
+Two later runs with the standing leader, still without this, took 31.5 and 33.8 s, and swept about 15,900 a second after the loss. `sweep_s` ends when the ledger has *taken* the coins, so up to 2 s of any gain in it is only a fuller mempool.
 The cost is two more blocks of sweeps in mempools, and in each node's state.
 
 ## Small committees over distance

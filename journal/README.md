@@ -101,6 +101,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 102 | [Where bytes become trusted](102-where-bytes-become-trusted.md) | A stranger's snapshot is judged by bounded credentials, before its state is decoded. | Yes |
 | 103 | [Whose signatures a proof needs](103-whose-signatures-a-proof-needs.md) | A sheet needs a threshold of the committee that it names. | Yes |
 | 156 | [Rereading and serving history](156-rereading-and-serving-history.md) | A replica mends rot in place, from the last block back, and serves what it has pruned from its archive. | Yes |
+| 191 | [Coins in pages](191-coins-in-pages.md) | A snapshot of three million coins writes 8 MB, where it wrote 165. | Yes |
 
 ## Signers
 
@@ -116,6 +117,9 @@ Each numbered file records one decision: the problem, the options with their fig
 | 149 | [One rule for the sweep's threads](149-one-rule-for-the-sweep.md) | They stop for a payout only as far as they have waited for processors. That halves a sweep on real machines, and costs a hundred signers on one host. | Yes |
 | 150 | [Slow members in a sweep](150-slow-members-in-a-sweep.md) | A member that is late is the last choice for n times its delay, and the next nonces are ordered ahead. | Yes |
 | 151 | [Where a signer's time goes](151-where-a-signers-time-goes.md) | Three fifths go on following the log, and key generation waits for the log too. Neither was cut. | Yes |
+| 190 | [Scarce until shown otherwise](190-scarce-until-shown-otherwise.md) | A sweep begins with one thread and full savings, so a hundred signers on one host wait 200 ms again. | Yes |
+| 192 | [The sweep after a loss](192-the-sweep-after-a-loss.md) | Long runs of sessions pay for failures, and a fast ledger has a wider window. | Yes |
+| 193 | [A quarter less was not found](193-a-quarter-less-was-not-found.md) | A signer's time comes with each block of the log, and no part is large. Bug 813 stays. | Yes |
 
 ## Gateways and clients
 

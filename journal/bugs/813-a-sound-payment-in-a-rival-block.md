@@ -8,6 +8,6 @@
 
 **Cause.** Nobody has named what an unread block holds, so the opening claims nothing up to that height. Rules 4 told a replacement by its stamp, which [gave strangers payments](620-a-stamp-gave-a-stranger-a-payment.md).
 
-**Meanwhile.** Nothing is lost: custodians release the deposit. [Entry 120](../120-naming-early-payments.md#fresh-reports) has the options.
+**Meanwhile.** Nothing is lost: custodians release the deposit. [Entry 120](../120-naming-early-payments.md#fresh-reports) has the options, and [entry 193](../193-a-quarter-less-was-not-found.md#bug-813-stays) why none was taken.
 
 **Test.** `known_bug_813_a_sound_payment_is_credited_if_it_replaces_an_unread_block`.
