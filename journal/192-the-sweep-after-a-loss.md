@@ -12,7 +12,7 @@ Every team has members at every provider, so a loss stalls every open session. A
 **Now each three whole sessions pay for one failure,** up to three, which is as many as can be open. A failure that is not paid for costs the stake, as before. So liars can still at most double the work.
 A coordinator also ran its trial of one signature again whenever it had had nothing to do, which at 100 members is after most blocks. That is one cause of the table's 179 ms of "earlier parts". A rest now counts only after 2 s.
 
-SESSIONS
+In virtual time, 15 members at five providers lost one with 73 transactions left. The rest took **116 sessions and 4.6 s, against 150 and 5.3 s** where no failure is paid for. So few members have three sessions open each, which hides most of the slow start. A hundred have one.
 
 | Option | Why not |
 |---|---|

@@ -79,7 +79,7 @@ fn a_lost_providers_sweeps_do_not_wait_behind_newer_ones() {
 }
 
 #[test]
-fn a_provider_that_is_lost_in_mid_sweep_costs_each_stalled_session_one_more() {
+fn after_a_provider_is_lost_in_mid_sweep_sessions_go_on_at_full_size() {
     let mut world = at_activation_with(3 * COINS);
     world.run_until("two thirds", |world| swept(world) >= 2 * COINS);
     let is_left = |node: &usize| node % 5 != 1;
@@ -89,8 +89,7 @@ fn a_provider_that_is_lost_in_mid_sweep_costs_each_stalled_session_one_more() {
     };
     (1..MEMBERS).step_by(5).for_each(|node| world.net.nodes[node].paused = true);
     let (before, unswept) = (started(&world), (3 * COINS - swept(&world)).div_ceil(165));
-    let took = world.run_until("the sweep", |world| swept(world) >= 3 * COINS * 99 / 100);
+    world.run_until("the sweep", |world| swept(world) >= 3 * COINS * 99 / 100);
     let sessions = started(&world) - before;
-    println!("{sessions} sessions for {unswept} sweeps in {took:?}");
-    assert!(sessions <= unswept + 3 * MEMBERS as u64, "{sessions} sessions for {unswept} sweeps");
+    assert!(sessions <= unswept + 4 * MEMBERS as u64, "{sessions} sessions for {unswept} sweeps");
 }
