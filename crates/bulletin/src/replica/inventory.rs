@@ -7,7 +7,10 @@
 //! An entry that `f + 1` replicas say they hold is **vouched for:** an honest one has admitted it. Any other is *stray,* and comes out
 //! of its leader's own [share](super::demands).
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
 
 use super::{
     budget::MIN_COST_BYTES,
@@ -20,8 +23,8 @@ pub(super) const SMALL_BYTES: usize = 2 << 10;
 const CARRIED_BUDGETS: usize = 2;
 /// More would hold up the votes behind it, on a link that has been quiet.
 const MAX_CARRIED_BYTES: usize = 24 << 10;
-/// Between this many and twice as many entries are remembered of each replica.
-const REMEMBERED: usize = 1 << 16;
+/// This many entries are remembered of each replica, which is more than its queues hold.
+const REMEMBERED: usize = 1 << 17;
 
 /// What a proposal may carry for one voter, if they come at this pace.
 pub(super) fn carried_bytes(cluster: &Cluster, pace: Duration) -> usize {
@@ -30,47 +33,48 @@ pub(super) fn carried_bytes(cluster: &Cluster, pace: Duration) -> usize {
 }
 
 pub(super) struct Inventory {
-    /// For each replica the newer generation, and the older. So a liar can crowd out only its own word.
-    held: Vec<[HashSet<Prefix>; 2]>,
+    /// A bit for each replica. A leader may look through a whole queue for each block, so this takes one look-up.
+    holders: HashMap<Prefix, u32>,
+    /// What each has told of, oldest first. So a liar can crowd out only its own word.
+    told: Vec<VecDeque<Prefix>>,
     max_faulty: usize,
 }
 
 impl Inventory {
     pub fn new(replicas: usize, max_faulty: usize) -> Self {
-        Self { held: vec![Default::default(); replicas], max_faulty }
+        Self { holders: HashMap::new(), told: vec![VecDeque::new(); replicas], max_faulty }
     }
 
     pub fn heard(&mut self, place: usize, entries: &[Prefix]) {
-        let held = &mut self.held[place];
-        for entry in entries {
-            if held[0].len() >= REMEMBERED {
-                held.swap(0, 1);
-                held[0].clear();
-            }
-            held[0].insert(*entry);
+        let told = &mut self.told[place];
+        told.extend(entries);
+        for old in told.drain(..told.len().saturating_sub(REMEMBERED)) {
+            let others = self.holders.remove(&old).unwrap_or(0) & !(1 << place);
+            self.holders.extend((others != 0).then_some((old, others)));
         }
+        entries.iter().for_each(|entry| *self.holders.entry(*entry).or_default() |= 1 << place);
+    }
+
+    fn holders(&self, entry: &Hash) -> u32 {
+        self.holders.get(&prefix(entry)).copied().unwrap_or(0)
     }
 
     pub fn holds(&self, place: usize, entry: &Hash) -> bool {
-        self.held[place].iter().any(|generation| generation.contains(&prefix(entry)))
-    }
-
-    fn has_holders(&self, entry: &Hash, least: usize) -> bool {
-        (0..self.held.len()).filter(|place| self.holds(*place, entry)).nth(least - 1).is_some()
+        self.holders(entry) >> place & 1 == 1
     }
 
     pub fn is_vouched_for(&self, entry: &Hash) -> bool {
-        self.has_holders(entry, self.max_faulty + 1)
+        self.holders(entry).count_ones() as usize > self.max_faulty
     }
 
     /// Whether a quorum holds it.
     pub fn is_common(&self, entry: &Hash) -> bool {
-        self.has_holders(entry, self.held.len() - self.max_faulty)
+        self.holders(entry).count_ones() as usize >= self.told.len() - self.max_faulty
     }
 
     /// The entry is final, and nobody has vouched for a second copy.
     pub fn forget(&mut self, entry: &Hash) {
-        self.held.iter_mut().flatten().for_each(|generation| _ = generation.remove(&prefix(entry)));
+        self.holders.remove(&prefix(entry));
     }
 
     /// Says of one entry after another, by its hash and its length, whether the next block may have it.

@@ -25,16 +25,13 @@ fn is_junk(entry: &[u8]) -> bool {
     entry.windows(4).take(6).any(|word| word == b"junk")
 }
 
-/// The liar leads at once, and has a budget this many times too large. The others have their usual pace, or the liar's.
+/// The liar leads at once, and has a budget this many times too large. It hurries, or lets junk gather for each block.
 fn testnet(times: u32, is_paced: bool) -> Testnet {
     let mut net = Testnet::new(4).with_budget(BYTES_PER_S);
     net.setups[LIAR].cluster.bytes_per_s = (times * BYTES_PER_S).try_into().unwrap();
-    for (index, config) in net.setups.iter_mut().map(|setup| &mut setup.config).enumerate() {
-        config.timing = Some(match index {
-            LIAR => Timing { pace_ms: 1, idle_interval_ms: 2, ..config.timing() },
-            _ => Timing { pace_ms: if is_paced { 25 } else { 1 }, ..config.timing() },
-        });
-    }
+    let ((pace_ms, idle_interval_ms), config) =
+        (if is_paced { (90, 100) } else { (1, 2) }, &mut net.setups[LIAR].config);
+    config.timing = Some(Timing { pace_ms, idle_interval_ms, ..config.timing() });
     net
 }
 
@@ -100,8 +97,8 @@ async fn a_leader_gets_no_more_than_its_share_with_small_entries_or_with_large_o
         junk
     };
     for junk_bytes in [20, 100_000] {
-        // Where its turns are half a second apart, every block of the greedier liar is overfull, which shows nothing of the rate.
-        let is_shown = passed_bytes(8, junk_bytes).await > 0 || passed_bytes(2, junk_bytes).await > 0;
+        // The greedier liar may soon lose its place for an overfull block, which shows nothing of the rate.
+        let is_shown = passed_bytes(8, junk_bytes).await + passed_bytes(2, junk_bytes).await > 0;
         assert!(is_shown, "no junk of {junk_bytes} bytes reached the log");
     }
 }
