@@ -14,12 +14,13 @@ Reading found a fourth. Replicas said that they held every demanded entry, howev
 
 **One share for each replica pays for whatever only it wants:** its demands, and as a leader the entries that fewer than f + 1 replicas say they hold. Nobody says that of a doubtful entry, since those are free. An honest leader still orders a small entry at once, as long as its share could pay for all that is in flight in 2 s, and is charged only for what is still unvouched when it is final. Voters object at 3 s. A deposed liar's demands wait until it has paid.
 
-**A quota.** In each view timeout a voter notes what its own queue would serve with two thirds of the budget, of the entries that a quorum holds. The leader must order those, or as many bytes of others. Statements and paying requests are counted apart.
+**A quota.** In each period, of 900 ms across regions and 550 at one site, a voter notes what its own queue would serve with two thirds of the budget, of the entries that a quorum holds. The leader must order those, or as many bytes of others. Statements and paying requests are counted apart.
 
 | An honest leader may differ from a voter because | So |
 |---|---|
 | equal dealings came in another order | any statement counts that is due no later than the last one noted, and its length |
 | each draws its own lots in a full queue | in a period in which the voter turned a paying request away, every vouched entry counts |
+| an entry has missed only the leader | the period leaves time to demand it, and what is demanded is not in the quota. We first overlooked that, so that one entry could depose a leader at one site |
 | other replicas' demands take up to n − 1 shares | the quota shrinks by the part of the budget that those took |
 
 With f liars demanding junk, statements keep a half of two thirds of three quarters, for seven replicas: the quarter on which `ASSURED_PARTS` rests.

@@ -101,10 +101,12 @@ impl<'a> Watch<'a> {
         self.timed = self.timed.into_iter().chain(fresh).find(|(hash, _)| pool.turn(hash).is_some());
 
         if is_abreast && self.quota.as_ref().is_none_or(|it| it.ends_at <= now) {
-            let proposed = proposed(consensus);
+            // What has missed only the leader must have time to be demanded, and has its own limit from then on.
+            let (mut proposed, period) = (proposed(consensus), limit.max(2 * patience));
+            proposed.extend(self.demander.open());
             self.has_missed_its_quota = self.quota.take().is_some_and(|it| !it.was_met(&pool, &proposed));
             let is_common = |hash: &Hash| inventory.is_common(hash);
-            self.quota = Some(Quota::new(&node.cluster, &mut pool, proposed, is_common, (now, limit)));
+            self.quota = Some(Quota::new(&node.cluster, &mut pool, proposed, is_common, (now, period)));
         }
 
         // Entries that cause no block wait for one that comes anyway.

@@ -135,6 +135,11 @@ impl Demander {
         (pieces, sent)
     }
 
+    /// Those that are on their way, or owed.
+    pub fn open(&self) -> impl Iterator<Item = Hash> {
+        self.unsent.iter().map(|(hash, ..)| hash).chain(self.owed.keys()).copied()
+    }
+
     /// From when the leader has owed the oldest that still waits.
     pub fn owed_from(&mut self, pool: &Pool) -> Option<Instant> {
         self.owed.retain(|hash, _| pool.get(hash).is_some());

@@ -8,7 +8,7 @@ use super::{
     net::Lie,
     world::{Layout, PROVIDERS, THIN_BYTES_PER_S, World, ms, play},
 };
-use crate::{Admitted, Class, MAX_ENTRY_BYTES};
+use crate::{Admitted, Class, MAX_ENTRY_BYTES, Preset};
 
 const THIN: Layout = Layout { budget_bytes_per_s: THIN_BYTES_PER_S, ..PROVIDERS };
 const PAID: Class = Class::Bulk { rank: 0 };
@@ -117,6 +117,22 @@ fn no_flood_deposes_an_honest_leader() {
             ceremony(world);
             flood(world, 5, bytes, class, to).await;
             assert_eq!(world.terms(), [1], "{class:?} of {bytes} bytes, to {to:?}");
+        });
+    }
+}
+
+/// It comes at every moment of the voters' periods, in a log that has nothing else.
+#[test]
+fn an_entry_that_misses_only_the_leader_deposes_nobody() {
+    for (preset, bytes) in [(Preset::OneSite, 250), (Preset::OneSite, 60_000), (Preset::Regions, 120_000)] {
+        play(0, Layout { preset, ..THIN }, async |world| {
+            world.rate = 0;
+            for round in 0..6 {
+                world.write(0, bytes, Class::Control, 1..7);
+                world.drain(ms(10_000)).await;
+                world.run(ms(70 * round)).await;
+            }
+            assert_eq!(world.terms(), [1], "{preset:?}, {bytes} bytes");
         });
     }
 }
