@@ -59,6 +59,6 @@ A leader that stuffed its blocks got 543 kB of junk in 12 s, where the old share
 - A liar may fill *spare* budget with entries that an honest replica has admitted, such as a lying member's statements.
 - Requests of a worse rank, and doubtful ones, have no quota. Anyone could else depose a leader for nothing.
 
-**Who can still depose an honest leader:** whoever pays for more than a share, or 256 kB a second, and sends that to a quorum but not to the leader. No voter can tell that leader from a liar, and the next is then the better one. So can f replicas that vouch, to the leader alone, for more than a share of paid entries that only it was sent. Each costs one change of leader.
+**Who can still depose an honest leader:** whoever pays for more than a share, or 256 kB a second, and sends that to a quorum but not to the leader. No voter can tell that leader from a liar, and the next is then the better one. So can f replicas that vouch, to the leader alone, for more than a share of paid entries that only it was sent. And, by argument, so can a crowd of paying accounts that fills the queue of the leader alone, so that it turns honest requests away. That takes as many accounts as [bug 46](bugs/46-filling-the-log.md), but fees for only one share. Each costs one change of leader.
 
 This adds about 200 lines to the log's crate. It deletes none.
