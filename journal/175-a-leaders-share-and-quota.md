@@ -61,4 +61,3 @@ A leader that stuffed its blocks got 543 kB of junk in 12 s, where the old share
 
 **Who can still depose an honest leader:** whoever pays for more than a share, or 256 kB a second, and sends that to a quorum but not to the leader. No voter can tell that leader from a liar, and the next is then the better one. So can f replicas that vouch, to the leader alone, for more than a share of paid entries that only it was sent. And, by argument, so can a crowd of paying accounts that fills the queue of the leader alone, so that it turns honest requests away. That takes as many accounts as [bug 46](bugs/46-filling-the-log.md), but fees for only one share. Each costs one change of leader.
 
-This adds about 200 lines to the log's crate. It deletes none.

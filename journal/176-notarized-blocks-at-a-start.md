@@ -21,7 +21,7 @@ It asks a witness at first, and then whenever that one's head has not moved. In 
 | Have the next leader propose those blocks again | A block's hash names no view, so that works. But voters need a lock, a rule to release it, and an exception for old timestamps. The engine has all that |
 | Leave it to the witness's engine | It repeats only its last notarization, and only once it votes and has given up. By then the others may have gone on |
 
-Only the chosen one was built. It adds about 130 lines.
+Only the chosen one was built.
 
 ## What is left
 
