@@ -61,7 +61,7 @@ impl Requests {
     /// Notes a request, unless another peer should get it.
     fn ask(&mut self, peer: PublicKey, id: RequestId, now: Instant) -> bool {
         self.open.retain(|it| now < it.sent_at + FORGET_AFTER);
-        let heard_at = self.peers.with(&peer, |peer| peer.heard_at);
+        let heard_at = lock(&self.peers.heard_at).get(&peer).copied();
         if self.open.iter().any(|it| it.is_given_up && it.peer == peer && heard_at < Some(it.due)) {
             return false;
         }
@@ -178,7 +178,7 @@ mod tests {
             assert_eq!(requests.give_up(start + WAIT / 2), Err(start + WAIT));
             assert_eq!(requests.give_up(start + WAIT), Ok((lost.clone(), [1; 8])));
             assert!(requests.give_up(start + WAIT).is_err());
-            requests.peers.with(&lost, |it| it.heard_at = Some(if is_heard { start + WAIT } else { start }));
+            lock(&requests.peers.heard_at).insert(lost.clone(), if is_heard { start + WAIT } else { start });
             assert_eq!(requests.ask(lost.clone(), [2; 8], start + WAIT), is_heard);
             assert!(requests.ask(other, [3; 8], start + WAIT));
             assert!(requests.ask(lost, [4; 8], start + FORGET_AFTER));

@@ -79,26 +79,20 @@ impl News {
     }
 
     pub fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
-        let [clock_ms, echo_ms, given_up, leads_from, time_ms] = [(); 5].map(|()| bytes.try_get_u64().ok());
+        let mut number = || bytes.try_get_u64();
+        let [clock_ms, echo_ms, given_up, leads_from, time_ms] =
+            [number()?, number()?, number()?, number()?, number()?];
         let objections = bytes.try_get_u32()?;
         let moods = [Mood::Resting, Mood::Working, Mood::Restless];
         let mood = *moods.get(usize::from(bytes.try_get_u8()?)).ok_or(Malformed("an unknown mood"))?;
-        let field = |it: Option<u64>| it.ok_or(Malformed("a field is cut short"));
-        let beat = Beat {
-            clock_ms: field(clock_ms)?,
-            echo_ms: field(echo_ms)?,
-            objections,
-            given_up: field(given_up)?,
-            leads_from: field(leads_from)?,
-            mood,
-        };
+        let beat = Beat { clock_ms, echo_ms, objections, given_up, leads_from, mood };
         let holds = (0..bytes.try_get_u16()?).map(|_| bytes.try_get_u64()).collect::<Result<_, _>>()?;
         let mut pieces = Vec::new();
         while !bytes.is_empty() {
             let (height, offset) = (bytes.try_get_u64()?, bytes.try_get_u32()?);
             pieces.push(Piece { height, offset, bytes: take_sized(&mut bytes, usize::MAX)? });
         }
-        Ok(Self { beat, time_ms: field(time_ms)?, holds, pieces })
+        Ok(Self { beat, time_ms, holds, pieces })
     }
 }
 
@@ -189,6 +183,7 @@ mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+    use crate::replica::fuzzing;
 
     #[test]
     fn messages_decode_to_what_was_encoded_and_no_damage_panics() {
@@ -214,11 +209,14 @@ mod tests {
             .for_each(|it| assert_eq!(AboutBlock::decode(it.encode()).as_ref(), Ok(it)));
 
         let mut rng = StdRng::seed_from_u64(0);
-        for message in [news.encode(), outline.encode(), want.encode()].iter().cycle().take(10_000) {
+        let replica = serde_json::json!({ "name": "b0", "key": hex::encode([1; 32]), "peer_address": "a:1", "client_address": "a:2" });
+        let cluster = serde_json::json!({ "namespace": hex::encode([7; 32]), "replicas": [replica], "bytes_per_s": 50_000 });
+        let cluster = serde_json::from_value(cluster).unwrap();
+        for message in fuzzing::messages().iter().cycle().take(10_000) {
             let mut damaged = message[..rng.gen_range(1..=message.len())].to_vec();
             let place = rng.gen_range(0..damaged.len());
             damaged[place] = [0, 0xff, rng.r#gen()][rng.gen_range(0..3)];
-            let _ = (News::decode(damaged.clone().into()), AboutBlock::decode(damaged.into()));
+            fuzzing::hear(&cluster, &damaged);
         }
     }
 }

@@ -13,25 +13,16 @@ use tokio::time::Instant;
 use super::timer::Timer;
 use crate::lock;
 
-#[derive(Debug, Default)]
-pub(super) struct Peer {
-    pub heard_at: Option<Instant>,
-}
-
 /// Links are authenticated, so only the cluster's replicas get in here.
 #[derive(Clone, Debug)]
 pub(super) struct Peers {
-    peers: Arc<Mutex<BTreeMap<PublicKey, Peer>>>,
+    pub heard_at: Arc<Mutex<BTreeMap<PublicKey, Instant>>>,
     pub timer: Arc<dyn Timer>,
 }
 
 impl Peers {
     pub fn new(timer: Arc<dyn Timer>) -> Self {
-        Self { peers: Arc::default(), timer }
-    }
-
-    pub fn with<T>(&self, peer: &PublicKey, act: impl FnOnce(&mut Peer) -> T) -> T {
-        act(lock(&self.peers).entry(peer.clone()).or_default())
+        Self { heard_at: Arc::default(), timer }
     }
 
     /// Notes who sends on this channel.
@@ -57,7 +48,7 @@ impl<R: Receiver<PublicKey = PublicKey>> Receiver for Listener<R> {
             return Ok(message);
         }
         let (sender, bytes) = self.receiver.recv().await?;
-        self.peers.with(&sender, |peer| peer.heard_at = Some(self.peers.timer.now()));
+        lock(&self.peers.heard_at).insert(sender.clone(), self.peers.timer.now());
         Ok((sender, bytes))
     }
 
