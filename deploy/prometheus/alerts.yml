@@ -342,7 +342,7 @@ groups:
           summary: "The log does not keep up at {{ $labels.instance }}: entries queue, or its timeouts fail."
           runbook: docs/runbook.md#the-log-is-congested
       - alert: CustodyLeaderSlow
-        expr: rate(bulletin_timed_waits_ms_total[5m]) / rate(bulletin_timed_entries_total[5m]) > 500
+        expr: rate(bulletin_entry_wait_seconds_sum[5m]) / rate(bulletin_entry_wait_seconds_count[5m]) > 0.5
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -64,8 +64,8 @@ tests:
     interval: 1m
     input_series:
       - { series: federation_position, values: 1x30 }
-      - { series: 'bulletin_timed_entries_total{leader="b0",job="custody-x",instance="a"}', values: 0+60x30 }
-      - { series: 'bulletin_timed_waits_ms_total{leader="b0",job="custody-x",instance="a"}', values: 0+24000x15 420000+60000x14 }
+      - { series: 'bulletin_entry_wait_seconds_count{leader="b0",job="custody-x",instance="a"}', values: 0+60x30 }
+      - { series: 'bulletin_entry_wait_seconds_sum{leader="b0",job="custody-x",instance="a"}', values: 0+24x15 420+60x14 }
     promql_expr_test:
       - { expr: *firing, eval_time: 24m, exp_samples: [] }
       - { expr: *firing, eval_time: 28m, exp_samples: [{ labels: '{alertname="CustodyLeaderSlow"}', value: 1 }] }

@@ -88,10 +88,8 @@ impl<'a> Watch<'a> {
                 if let Some(((_, since), leader)) = self.timed.take_if(|it| it.0 == entry.hash).zip(leader)
                     && inventory.is_common(&entry.hash)
                 {
-                    let name = [("leader", node.cluster.replicas[leader].name.clone())];
-                    metrics::counter!("bulletin_timed_entries_total", &name).increment(1);
-                    metrics::counter!("bulletin_timed_waits_ms_total", &name)
-                        .increment((now - since).as_millis() as u64);
+                    let name = node.cluster.replicas[leader].name.clone();
+                    metrics::histogram!("bulletin_entry_wait_seconds", "leader" => name).record(now - since);
                 }
                 inventory.forget(&entry.hash);
             }
