@@ -334,7 +334,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 727 | [Replicas of rules 3 hung up on the new way to show a block](727-an-earlier-release-hung-up.md) | fixed | Nothing. |
 | 728 | [A signer that joined after a backup spoke too late](728-a-later-signer-speaks-too-late.md) | fixed | Each holder keeps a link to each replica, and keeps dialling those that are gone. After a restart of most signers, replicas vote no sooner than 2 s after their start. |
 | 740 | [Across hosts, waits took in the error of the ledger's clock](740-waits-took-in-another-clocks-error.md) | fixed | Nothing to the system. |
-| 750 | [The clocks' error counts the funding](750-the-clocks-error-counted-the-funding.md) | open, with a patch | Nothing to the system. |
+| 750 | [The clocks' error counts the funding](750-the-clocks-error-counted-the-funding.md) | fixed | Nothing to the system. |
 | 751 | [A replica that waits for a block gives no reason](751-a-waiting-replica-gave-no-reason.md) | fixed | Nothing. |
 | 741 | [Funding a large devnet overflowed the stand-in's mempool](741-a-large-funding-overflowed-the-mempool.md) | fixed | Nothing to the system. |
 | 742 | [The checker's test did not wait for its deposit](742-a-test-did-not-wait-for-its-deposit.md) | fixed | Nothing to the system. |

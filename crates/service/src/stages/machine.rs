@@ -37,10 +37,8 @@ impl Machine {
 
         let kernel = KernelStats::current().ok()?;
         let (all, threads) = (&kernel.total, Process::myself().and_then(|it| it.tasks()).ok()?);
-        let mut interfaces = procfs::net::dev_status().unwrap_or_default();
-        let loopback_bytes = interfaces.remove("lo").map_or(0, |it| it.sent_bytes);
-        let traffic = interfaces.values().map(|it| (it.sent_bytes, it.recv_bytes));
-        let (sent_bytes, received_bytes) = traffic.max_by_key(|(sent, got)| sent + got).unwrap_or_default();
+        let interfaces = procfs::net::dev_status().unwrap_or_default().into_values();
+        let traffic = Self::traffic(interfaces.map(|it| (it.name, it.sent_bytes, it.recv_bytes)).collect());
         let disks = procfs::diskstats().unwrap_or_default();
         let interrupts_ms = all.irq_ms().unwrap_or(0) + all.softirq_ms().unwrap_or(0);
         Some(Self {
@@ -52,15 +50,34 @@ impl Machine {
             idle_ms: all.idle_ms(),
             stolen_ms: all.steal_ms().unwrap_or(0),
             disk_ms: disks.iter().map(|it| it.time_in_progress).max().unwrap_or(0),
-            sent_bytes,
-            received_bytes,
-            loopback_bytes,
+            ..traffic
         })
+    }
+
+    /// From each interface's name, and the bytes that it has sent and received.
+    #[cfg(target_os = "linux")]
+    fn traffic(mut interfaces: Vec<(String, u64, u64)>) -> Self {
+        let loopback_bytes = interfaces.extract_if(.., |it| it.0 == "lo").map(|it| it.1).sum();
+        let (_, sent_bytes, received_bytes) =
+            interfaces.into_iter().max_by_key(|(_, sent, got)| sent + got).unwrap_or_default();
+        Self { sent_bytes, received_bytes, loopback_bytes, ..Self::default() }
     }
 
     /// Only Linux gives a reading.
     #[cfg(not(target_os = "linux"))]
     pub fn now() -> Option<Self> {
         None
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_loopback_does_not_pass_for_the_link() {
+        let interfaces = [("eth1", 5, 6), ("lo", 900, 900), ("eth0", 70, 20)];
+        let read = Machine::traffic(interfaces.map(|(name, sent, got)| (name.into(), sent, got)).into());
+        assert_eq!([read.sent_bytes, read.received_bytes, read.loopback_bytes], [70, 20, 900]);
     }
 }

@@ -194,13 +194,8 @@ impl History {
 
     /// How far off the end of a wait may be, at most. It is 0 if the clients and all ledger nodes had one clock.
     pub fn clock_error_ms(&self) -> f64 {
-        let mut taken = HashSet::new();
-        let firsts =
-            self.submissions.iter().filter(|it| it.accepted && taken.insert(Arc::as_ptr(&it.transaction)));
-        // The funding may be hours older than our first reading of the ledger's clock, and ends no wait.
         let began_us = self.exchanges.iter().map(|it| it.scheduled_us).min().unwrap_or(0);
-        let firsts = firsts.filter(|it| it.time_us + it.error_us >= began_us);
-        firsts.map(|it| it.error_us).max().unwrap_or(0) as f64 / 1e3
+        clock_error_us(&self.submissions, began_us) as f64 / 1e3
     }
 
     /// What members have put on the log as the signatures of each plan. A liar's may be junk.
@@ -209,5 +204,35 @@ impl History {
             Body::Statement(Statement::Signed { number, signatures, .. }) => Some((*number, &signatures[..])),
             _ => None,
         })
+    }
+}
+
+/// The widest bound of a first acceptance that may have come since `began_us`. The funding may be hours older than our first
+/// reading of the ledger's clock, and ends no wait.
+fn clock_error_us(record: &[Submitted], began_us: u64) -> u64 {
+    let mut taken = HashSet::new();
+    let firsts = record.iter().filter(|it| it.accepted && taken.insert(Arc::as_ptr(&it.transaction)));
+    firsts.filter(|it| it.time_us + it.error_us >= began_us).map(|it| it.error_us).max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use bitcoin::{absolute::LockTime, transaction::Version};
+
+    use super::*;
+
+    #[test]
+    fn the_clocks_error_counts_only_what_can_end_a_wait() {
+        let taken = |time_us, error_us| {
+            let (input, output) = Default::default();
+            let transaction =
+                Arc::new(Transaction { version: Version::TWO, lock_time: LockTime::ZERO, input, output });
+            Submitted { time_us, user: "s1".into(), transaction, accepted: true, node: None, error_us }
+        };
+        let (funding, payout) = (taken(1_000, 500), taken(10_000, 3));
+        let repeat = Submitted { time_us: 10_100, error_us: 40, ..payout.clone() };
+        let record = [funding, payout, repeat];
+        assert_eq!(clock_error_us(&record, 9_000), 3);
+        assert_eq!(clock_error_us(&record, 1_400), 500, "by its bound, it may have come after the start");
     }
 }
