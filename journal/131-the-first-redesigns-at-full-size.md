@@ -108,6 +108,6 @@ It costs replicas nearly twice the processor time: 0.44 vCPUs for 0.24, with 1.8
 - **The tables' MB/s are wrong wherever both ways are equal.** They are those of the busiest interface, which was the tunnels' loopback.
 - Reading the history took over a minute of each run's three.
 
-[This patch](131-three-mends.patch) mends the second and the third, and has `lab/hosts` give up on nodes that are not ready. It passes clippy and the tests of the stamps, but has no test of its own, and has not run across hosts.
+[Entry 205](205-the-run-at-full-size.md) mends the second, the third and the fourth, and has `lab/hosts` give up on nodes that are not ready.
 
 **Not run:** the rival designs for signing, unequal providers, thin links, a deaf or flapping leader, today's log with a slow leader, and any repeat.
