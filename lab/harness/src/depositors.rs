@@ -1,14 +1,18 @@
 //! Generated depositors, whose keys all follow from one seed.
 
 use federation::{Digest, Key};
+use k256::{
+    AffinePoint, ProjectivePoint,
+    elliptic_curve::{BatchNormalize, PrimeField, point::AffineCoordinates},
+};
 use rayon::prelude::*;
-use secp256k1::{PublicKey, SECP256K1, Scalar, SecretKey};
+use secp256k1::{Scalar, SecretKey};
 use serde::{Deserialize, Serialize};
 use threshold::Secret;
 
 /// The first few depositors are exchanges, which send three requests in ten.
 pub const BUSY_ACCOUNTS: u64 = 8;
-/// Accounts that one thread derives from one multiplication.
+/// Accounts that one thread derives from one multiplication and one inversion.
 const RUN: u64 = 4_096;
 
 /// Depositor `i` has the secret `seed + i`. That makes an account cost a point addition rather than a
@@ -34,13 +38,12 @@ impl Depositors {
 
     /// The accounts that have an opening balance, in order.
     pub fn accounts(&self) -> Vec<Key> {
-        let generator = SecretKey::from_slice(&Scalar::ONE.to_be_bytes()).expect("1 is a key");
-        let generator = generator.public_key(SECP256K1);
         let run = |run: u64| {
-            let first = self.secret_key(run * RUN).public_key(SECP256K1);
-            std::iter::successors(Some(first), move |point: &PublicKey| point.combine(&generator).ok())
-                .take(RUN.min(self.count - run * RUN) as usize)
-                .map(|point| Key::from(point.x_only_public_key().0))
+            let first = k256::Scalar::from_repr(self.secret_key(run * RUN).secret_bytes().into());
+            let first = ProjectivePoint::GENERATOR * first.expect("it is a key");
+            let points = std::iter::successors(Some(first), |point| Some(*point + AffinePoint::GENERATOR));
+            let points = Vec::from_iter(points.take(RUN.min(self.count - run * RUN) as usize));
+            ProjectivePoint::batch_normalize(points.as_slice()).into_iter().map(|it| Key(it.x().into()))
         };
         (0..self.count.div_ceil(RUN)).into_par_iter().flat_map_iter(run).collect()
     }
