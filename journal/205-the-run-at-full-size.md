@@ -9,3 +9,5 @@ These were written before any machine was borrowed. One host cannot answer them:
 3. Once what those two show has been mended: how far is each row of the targets from its figure, and what stands in its way?
 
 The smallest cluster that can answer has 122 machines for each map of providers: 2 vCPUs for each of 103 signers, 7 replicas and 5 gateways, 4 for each of five ledger nodes and the miner, and 8 for the load. The two maps share all but 20 of them.
+
+The second question goes first to 29 machines, with seven signers and all else at full size. What breaks in the funding, the gateways, the log or the benchmark then costs a quarter as much to find.
