@@ -81,10 +81,12 @@ impl Devnet {
                 transactions.push(self.ledger.pay(outputs, false).await?);
             }
         }
-        let mut numbers = (1..=self.addresses()).cycle();
+        let numbered =
+            Vec::from_iter((1..=self.addresses()).map(|number| key_at(&key, number.into()).script()));
+        let (mut numbered, plain) = (numbered.iter().cycle(), key.script());
         let output = |(&value, is_deposit): (&Amount, bool)| {
-            let number = is_deposit.then(|| numbers.next()).flatten();
-            TxOut { value, script_pubkey: number.map_or(key, |number| key_at(&key, number.into())).script() }
+            let script = is_deposit.then(|| numbered.next()).flatten().unwrap_or(&plain);
+            TxOut { value, script_pubkey: script.clone() }
         };
         let coins: Vec<TxOut> = coins.iter().zip(are_deposits(coins, self.addresses())).map(output).collect();
         for coins in coins.chunks(at_once) {
