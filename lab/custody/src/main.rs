@@ -30,7 +30,11 @@ enum Command {
     Relay,
     /// Be the bots of `bench handover --storm`, which starts this.
     #[command(hide = true)]
-    Bots,
+    Bots {
+        /// Print this address, wait there for one benchmark, and obey whoever comes first. Keep the network private.
+        #[arg(long, value_name = "IP:PORT")]
+        listen: Option<std::net::SocketAddr>,
+    },
     /// Run a benchmark.
     #[command(subcommand)]
     Bench(bench::Command),
@@ -44,7 +48,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Ledger(args) => node::run(args, stand_in::run),
         Command::Chaos(args) => chaos::run(args),
         Command::Relay => chaos::relay(),
-        Command::Bots => harness::load::storm::bots(),
+        Command::Bots { listen } => harness::load::storm::bots(listen),
         Command::Bench(command) => bench::run(command),
     }
 }

@@ -1,9 +1,10 @@
 //! `custody bench handover` at a small size. No speed is asserted, only that the figures fit one another.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use anyhow::Result;
-use harness::{Devnet, Options};
+use anyhow::{Context, Result};
+use harness::{Devnet, Options, patiently};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{CUSTODY, json, run};
 
@@ -55,6 +56,22 @@ async fn a_steady_run_on_an_attached_devnet_whose_depositors_have_no_balances() 
     }
     let headers = report["log_bytes_per_s_of"]["headers_and_certificates"].as_u64();
     assert!(Some(0) < headers && headers <= report["log_bytes_per_s"].as_u64(), "{report:#}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bots_that_were_started_apart_make_the_storm() -> Result<()> {
+    let devnet = Devnet::temporary(CUSTODY, &Options::quick()).await?;
+    let mut command = tokio::process::Command::new(CUSTODY);
+    command.args(["bots", "--listen", "127.0.0.1:0"]).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut bots = command.spawn()?;
+    let mut said = BufReader::new(bots.stdout.take().context("it is piped")?).lines();
+    let address = said.next_line().await?.context("the bots do not listen")?;
+    let arguments = format!("bench handover --attach . --warm-up 0 --rate 10 --storm 60 --bots {address}");
+    let report = json(&mut devnet.custody(&arguments.split(' ').collect::<Vec<_>>()));
+    assert_eq!(report["correct"], true, "{report:#}");
+    assert!(report["storm"]["answers"]["new"]["accepted"].as_u64() > Some(0), "{report:#}");
+    assert!(patiently("these bots to have been used", async { Ok(bots.wait().await?) }).await?.success());
     Ok(())
 }
 

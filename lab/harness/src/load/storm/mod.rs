@@ -1,24 +1,26 @@
 //! A storm: a hundred bots that call the gateways at a fixed rate, whatever they are told.
 //!
 //! They run in a process of their own. Their thousands of open calls then take neither file descriptors nor turns on
-//! the runtime from the honest clients, whose waits are being measured.
+//! the runtime from the honest clients, whose waits are being measured. Across hosts it can have a machine of its own.
 
 mod calls;
 
 use std::{
-    io::Write,
+    io::{BufRead, BufReader, Write},
+    net::{SocketAddr, TcpListener},
     process::Stdio,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bitcoin::Network;
 use federation::Digest;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::AsyncWriteExt,
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
     process::{Child, Command},
     sync::Semaphore,
     time::{Instant, sleep_until},
@@ -59,25 +61,43 @@ pub struct Record {
     pub skipped: u64,
 }
 
-/// Bots that have money, and wait for a rate. Dropping it kills them.
-pub struct Bots(Child);
+/// Bots that have money, and wait for a rate. Dropping it ends them.
+pub struct Bots {
+    orders: Box<dyn AsyncWrite + Unpin + Send>,
+    record: Box<dyn AsyncRead + Unpin + Send>,
+    _process: Option<Child>,
+}
 
 impl Bots {
-    /// Returns once the bots' deposits can be spent.
+    /// Returns once the bots' deposits can be spent. Their process listens `at` that address, or else is started here.
     pub async fn gather(
         devnet: &Devnet,
         recorder: &Recorder,
         gateways: &[String],
         seed: u64,
+        at: Option<&str>,
     ) -> Result<Self> {
+        let mut process = Self::reach(devnet, at).await?;
         let bots = Depositors { seed: Digest(rand::random()), count: BOTS as u64 };
         recorder.open_accounts(&bots.accounts()).await?;
-        let mut command = Command::new(&devnet.binary);
-        command.arg("bots").stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
-        let (mut process, state) = (Self(command.spawn()?), recorder.state());
+        let state = recorder.state();
         let (federation, network) = (*state.id(), state.network());
         process.tell(&Orders { gateways: gateways.to_vec(), federation, network, bots, seed }).await?;
         Ok(process)
+    }
+
+    async fn reach(devnet: &Devnet, at: Option<&str>) -> Result<Self> {
+        if let Some(address) = at {
+            let link =
+                TcpStream::connect(address).await.with_context(|| format!("no bots listen at {address}"))?;
+            let (record, orders) = link.into_split();
+            return Ok(Self { orders: Box::new(orders), record: Box::new(record), _process: None });
+        }
+        let mut command = Command::new(&devnet.binary);
+        let mut process =
+            command.arg("bots").stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
+        let (orders, record) = process.stdin.take().zip(process.stdout.take()).expect("they are piped");
+        Ok(Self { orders: Box::new(orders), record: Box::new(record), _process: Some(process) })
     }
 
     /// Has them make this many calls a second from now on.
@@ -86,26 +106,36 @@ impl Bots {
     }
 
     /// Waits for the calls that are open.
-    pub async fn stop(self) -> Result<Record> {
-        let output = self.0.wait_with_output().await?;
-        ensure!(output.status.success(), "the bots have failed");
-        Ok(postcard::from_bytes(&output.stdout)?)
+    pub async fn stop(mut self) -> Result<Record> {
+        drop(self.orders);
+        let mut record = Vec::new();
+        self.record.read_to_end(&mut record).await.context("the bots have failed")?;
+        postcard::from_bytes(&record).context("the bots have failed")
     }
 
     async fn tell(&mut self, order: &impl Serialize) -> Result<()> {
-        let (input, line) =
-            (self.0.stdin.as_mut().expect("it is piped"), serde_json::to_string(order)? + "\n");
-        input.write_all(line.as_bytes()).await.context("the bots have stopped")
+        let line = serde_json::to_string(order)? + "\n";
+        self.orders.write_all(line.as_bytes()).await.context("the bots have stopped")
     }
 }
 
-/// The bots' process: it follows the orders on its standard input, and then writes their [`Record`].
-pub fn bots() -> Result<()> {
+/// The bots' process: it follows the orders on its standard input, or on the one connection for which it is to `listen`,
+/// and then writes their [`Record`].
+pub fn bots(listen: Option<SocketAddr>) -> Result<()> {
     service::harden();
+    let Some(address) = listen else { return obey(std::io::stdin().lock(), std::io::stdout()) };
+    let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    println!("{}", listener.local_addr()?);
+    let (link, _) = listener.accept()?;
+    drop(listener);
+    obey(BufReader::new(&link), &link)
+}
+
+fn obey(orders: impl BufRead, mut record: impl Write) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.enable_all().on_thread_start(super::favour_this_thread).build()?;
     let _inside = runtime.enter();
-    let mut lines = std::io::stdin().lines();
+    let mut lines = orders.lines();
     let bots = Arc::new(Callers::new(serde_json::from_str(&lines.next().context("no orders came")??)?));
     let mut _calling = None;
     for line in lines {
@@ -117,7 +147,8 @@ pub fn bots() -> Result<()> {
     for open in &bots.open {
         runtime.block_on(open.acquire_many(bots.most_open))?.forget();
     }
-    Ok(std::io::stdout().write_all(&postcard::to_stdvec(&*lock(&bots.record))?)?)
+    record.write_all(&postcard::to_stdvec(&*lock(&bots.record))?)?;
+    Ok(record.flush()?)
 }
 
 struct Callers {
