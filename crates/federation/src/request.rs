@@ -100,6 +100,11 @@ impl Request {
         crate::addresses::owner_in(&self.script)
     }
 
+    /// Whether it asks for a payout, and so needs a turn and block space.
+    pub fn is_withdrawal(&self) -> bool {
+        self.payee().is_none() && self.opens().is_none()
+    }
+
     /// What the account signs. It covers the whole request, so it also tells two uses of one id apart.
     pub fn message(&self, federation: &Digest) -> Digest {
         let tag =

@@ -75,7 +75,7 @@ impl Indexer {
         if !confirmed {
             return Ok(());
         }
-        self.gateway.places.fit(state.params().log_bytes_per_s, state.room_for_withdrawals());
+        self.gateway.places.fit(state, events);
         let view = View { state: Arc::clone(state), index: self.index.snapshot(), started };
         self.gateway.views.send_replace(Arc::new(view));
 

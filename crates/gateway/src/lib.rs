@@ -24,6 +24,7 @@ mod gauges;
 mod http;
 mod index;
 mod indexer;
+mod line;
 mod node;
 mod places;
 mod present;

@@ -1,293 +1,274 @@
-//! A bounded number of places on the way to the log, and a fair queue for them.
+//! The places on the way to the log: as many as the log's budget and the signers' turns have room for, given out by
+//! [one rule](crate::line). The log decides requests in its own order, so this is the last point at which one can pass another.
 //!
-//! The accounts that wait are served round robin, one request each. So an account with a thousand requests delays
-//! another by one place, and each of the log's blocks frees many.
-//!
-//! Accounts are cheap, and a request that is not accepted is free. So the places are for requests of rank 0: those that
-//! would be accepted now, from accounts with no refusal since they last paid. All others share a quarter as many more,
-//! as at the replicas: half go to the lowest rank, and half to those that have waited longest.
+//! Gateways know nothing of one another. Each takes the part of the room that its requests have lately had of the log.
 
 use std::{
-    collections::{BTreeMap, HashMap},
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    collections::HashMap,
+    time::{Duration, Instant},
 };
 
-use federation::{Key, Request, State};
+use bitcoin::secp256k1::schnorr::Signature;
+use federation::{Digest, Event, Key, Request, State, Uptime};
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
+
+use crate::line::{Line, Ticket};
 
 /// What a request takes of the log's budget.
 const REQUEST_BYTES: u64 = 256;
+/// A request waits here only if its turn should come within this time.
+const SOON_S: u64 = 2;
+/// No request is told to stay away for longer, since those before it may give up.
+const MAX_RETRY_AFTER_S: u64 = 8;
+/// Between this many and twice as many tickets are remembered.
+const TICKETS: usize = 1 << 17;
+/// Each refusal since its account last paid makes a request this many tickets younger, up to [`MAX_REFUSALS`].
+const TICKETS_PER_REFUSAL: u64 = 1_024;
+const MAX_REFUSALS: u32 = 16;
+/// The time over which gateways' parts of the log are measured.
+const LATELY_MS: f64 = 500.0;
+/// A gateway counts as having passed on this many more. So one that was idle gets a part, and busy ones' parts draw level.
+const HEAD_START: f64 = 32.0;
+/// Whoever floods the log past the gateways leaves no room. So each is sure of an eighth of what turns carry, within these bounds.
+const LEAST_PLACES: (u64, u64) = (8, 256);
 
-/// The lower goes first.
-type Rank = u32;
-
-pub(crate) fn rank(state: &State, request: &Request) -> Rank {
-    if state.would_accept(request) { state.accounts().refusals(&request.account) } else { Rank::MAX }
+/// What needs no turn must not wait behind what does. And accounts are cheap, while a request that is not accepted is free.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Withdrawals,
+    /// With openings.
+    Transfers,
+    /// Those that would not be accepted now, and those of accounts with a refusal since they last paid.
+    Doubtful,
 }
 
-/// A request takes more of its account's share while places are few.
-const WHOLE_SHARE: usize = 1 << 28;
+/// Covers all of a request, and its signature.
+pub(crate) type Name = [u8; 32];
 
-pub(crate) struct Places {
-    /// The most that there may be, whatever the log's budget.
-    limit: usize,
-    /// How many places one account can hold now: a quarter, or four if that is more.
-    share: AtomicUsize,
-    /// For rank 0, and for the others.
-    lines: [Mutex<Line>; 2],
-    /// Each account that has a place, or waits for one. Its ranks are kept apart, so that replays of its doubtful
-    /// requests do not hold up its sound ones.
-    accounts: Mutex<HashMap<(Key, Rank), Weak<Account>>>,
+pub(crate) fn name(request: &Request, signature: &Signature) -> Name {
+    threshold::tagged_hash("ticket", &[&request.message(&Digest::default()).0, signature.as_ref()])
 }
 
-struct Account {
-    /// [`WHOLE_SHARE`] permits. So one account alone makes nobody of rank 0 wait.
-    share: Arc<Semaphore>,
-    /// Held by the account's one request that is in the common line.
-    first_in_line: tokio::sync::Mutex<()>,
+pub(crate) struct Places(Mutex<Inner>);
+
+struct Inner {
+    /// The most in a lane, whatever the log's budget.
+    limit: u64,
+    /// By [`Lane`], each with how many it serves in a second.
+    lanes: [(Line<oneshot::Sender<()>>, u64); 3],
+    /// The newer generation, and the older.
+    tickets: [HashMap<Name, u64>; 2],
+    issued: u64,
+    calls: u64,
+    /// The withdrawals that the log has lately carried: this gateway's, and all.
+    lately: (f64, f64),
+    fitted: Uptime,
+    /// How long a withdrawal holds its place, as a moving average.
+    trip_ms: f64,
 }
 
-/// A semaphore that serves in turn the first of the lowest rank, and the first of all. By rank alone, a few accounts with few
-/// refusals could keep out all that have more.
-#[derive(Default)]
-struct Line {
-    capacity: usize,
-    taken: usize,
-    arrivals: u64,
-    waiting: BTreeMap<(Rank, u64), oneshot::Sender<()>>,
-    /// The ranks of the same, by their order of arrival.
-    ranks: BTreeMap<u64, Rank>,
-    ignores_rank_next: bool,
-}
-
-/// Stands in a line, or has been served by it.
-struct Ticket<'a> {
-    line: &'a Mutex<Line>,
-    number: (Rank, u64),
-}
-
-impl<'a> Ticket<'a> {
-    async fn served(line: &'a Mutex<Line>, rank: Rank) -> Self {
-        let (call, called) = oneshot::channel();
-        let ticket = {
-            let mut locked = line.lock();
-            locked.arrivals += 1;
-            let number = (rank, locked.arrivals);
-            locked.waiting.insert(number, call);
-            locked.ranks.insert(number.1, rank);
-            locked.serve();
-            Self { line, number }
-        };
-        let _ = called.await;
-        ticket
-    }
-}
-
-impl Drop for Ticket<'_> {
-    fn drop(&mut self) {
-        let mut line = self.line.lock();
-        if line.leave(self.number).is_none() {
-            line.taken -= 1;
-            line.serve();
-        }
-    }
-}
-
-impl Line {
-    fn leave(&mut self, number: (Rank, u64)) -> Option<oneshot::Sender<()>> {
-        self.ranks.remove(&number.1);
-        self.waiting.remove(&number)
-    }
-
-    fn next(&self) -> Option<(Rank, u64)> {
-        match self.ignores_rank_next {
-            true => self.ranks.first_key_value().map(|(&arrival, &rank)| (rank, arrival)),
-            false => self.waiting.keys().next().copied(),
-        }
-    }
-
-    fn serve(&mut self) {
-        while self.taken < self.capacity
-            && let Some(call) = self.next().and_then(|number| self.leave(number))
-        {
-            self.ignores_rank_next ^= true;
-            self.taken += 1;
-            let _ = call.send(());
-        }
-    }
-}
-
-/// It is free again when this is dropped.
+/// A request in its line, and then its place, until this is dropped.
 pub(crate) struct Place<'a> {
-    _held: (Ticket<'a>, OwnedSemaphorePermit, Arc<Account>),
+    places: &'a Places,
+    lane: Lane,
+    account: Key,
+    ticket: Ticket,
+    called: oneshot::Receiver<()>,
+    since: Option<Instant>,
 }
 
 impl Places {
     pub fn new(limit: usize) -> Self {
-        let places = Self { limit, share: 0.into(), lines: Default::default(), accounts: Mutex::default() };
-        places.fit(u64::MAX, u64::MAX);
-        places
+        Self(Mutex::new(Inner {
+            limit: limit as u64,
+            lanes: [(); 3].map(|()| (Line::new(0), 1)),
+            tickets: Default::default(),
+            issued: 0,
+            calls: 0,
+            lately: (0.0, 0.0),
+            fitted: Uptime(0),
+            trip_ms: LATELY_MS,
+        }))
     }
 
-    /// More places than the log can serve in a second would only lengthen the replicas' queues, and requests beyond
-    /// the state's `room` would only be deferred.
-    pub fn fit(&self, log_bytes_per_s: u64, room: u64) {
-        let capacity = self.limit.min((log_bytes_per_s / REQUEST_BYTES).min(room) as usize);
-        self.share.store((capacity / 4).clamp(4, WHOLE_SHARE), Relaxed);
-        for (line, capacity) in self.lines.iter().zip([capacity, capacity.div_ceil(4)]) {
-            let mut line = line.lock();
-            line.capacity = capacity;
-            line.serve();
+    /// Follows a block. More places than the log serves in a second would only lengthen the replicas' queues.
+    pub fn fit(&self, state: &State, events: &[Event]) {
+        let inner = &mut *self.0.lock();
+        let carried = events.iter().filter(|event| match event {
+            Event::Deferred { request, .. } => request.is_withdrawal(),
+            event => matches!(event, Event::Accepted { .. }),
+        });
+        let before = std::mem::replace(&mut inner.fitted, state.uptime());
+        let kept = (-(state.uptime().since(before) as f64) / LATELY_MS).exp();
+        let (own, all) = (inner.lately.0 * kept, inner.lately.1 * kept);
+        // The places of this block's requests are only about to end.
+        inner.lately = (own, all + carried.count() as f64);
+        let part = |whole: u64| (whole as f64 * ((own + HEAD_START) / (all + HEAD_START)).min(1.0)) as u64;
+
+        let (log_per_s, room) =
+            (state.params().log_bytes_per_s / REQUEST_BYTES, state.room(inner.trip_ms as u64));
+        let most = inner.limit.min(log_per_s);
+        let least =
+            (room.per_s.min(log_per_s) * inner.trip_ms as u64 / 8_000).clamp(LEAST_PLACES.0, LEAST_PLACES.1);
+        let places = part(room.places.min(log_per_s)).max(least).min(most);
+        // Doubtful requests may take turns too. They count as others', so the first lane makes way for them.
+        let sizes = [(places, part(room.per_s.min(log_per_s))), (most, 0), (places.div_ceil(4), 0)];
+        for ((line, speed), (places, per_s)) in inner.lanes.iter_mut().zip(sizes) {
+            (line.places, *speed) = (places, per_s.max(places).max(1));
+            call(line);
         }
     }
 
-    /// Waits for a place.
-    pub async fn take(&self, account: Key, rank: Rank) -> Place<'_> {
-        let account = self.account((account, rank));
-        // Each of its others counts as refused already. Or one refusal would buy any number of places.
-        let others = Arc::strong_count(&account) as Rank - 1;
-        let rank = if rank == 0 { 0 } else { rank.saturating_add(others) };
-        let part = (WHOLE_SHARE / self.share.load(Relaxed)) as u32;
-        let share = Arc::clone(&account.share).acquire_many_owned(part).await.expect("it is never closed");
-        let first_in_line = account.first_in_line.lock().await;
-        let ticket = Ticket::served(&self.lines[usize::from(rank > 0)], rank).await;
-        drop(first_in_line);
-        Place { _held: (ticket, share, account) }
+    /// Whether this request has a ticket, and so a good signature.
+    pub fn has_seen(&self, name: &Name) -> bool {
+        self.0.lock().tickets.iter().any(|generation| generation.contains_key(name))
     }
 
-    /// By requests of rank 0. The others must not make the federation seem overloaded.
-    pub fn taken(&self) -> usize {
-        self.lines[0].lock().taken
+    /// The number of a well-signed request, in the order in which this gateway first saw them.
+    pub fn ticket(&self, name: Name) -> u64 {
+        let Inner { tickets, issued, .. } = &mut *self.0.lock();
+        let number = tickets.iter().find_map(|generation| generation.get(&name)).copied();
+        *issued += u64::from(number.is_none());
+        if tickets[0].len() >= TICKETS {
+            tickets.swap(0, 1);
+            tickets[0].clear();
+        }
+        *tickets[0].entry(name).or_insert(number.unwrap_or(*issued))
     }
 
-    fn account(&self, key: (Key, Rank)) -> Arc<Account> {
-        let mut accounts = self.accounts.lock();
-        if let Some(account) = accounts.get(&key).and_then(Weak::upgrade) {
-            return account;
+    /// Puts a request in line, by its ticket. If its turn would not come soon, says instead
+    /// after how many seconds it should come back.
+    pub fn join(&self, state: &State, request: &Request, ticket: u64) -> Result<Place<'_>, u16> {
+        let refusals =
+            if state.would_accept(request) { state.accounts().refusals(&request.account) } else { u32::MAX };
+        let lane = match refusals {
+            0 if request.is_withdrawal() => Lane::Withdrawals,
+            0 => Lane::Transfers,
+            _ => Lane::Doubtful,
+        };
+        let inner = &mut *self.0.lock();
+        inner.calls += 1;
+        let ticket = (ticket + u64::from(refusals.min(MAX_REFUSALS)) * TICKETS_PER_REFUSAL, inner.calls);
+        let (line, per_s) = &mut inner.lanes[lane as usize];
+        let (waiting, older) = line.ahead(&request.account, ticket);
+        if waiting > SOON_S * *per_s {
+            return Err((older / *per_s - 1).min(MAX_RETRY_AFTER_S) as u16);
         }
-        // Accounts that have left are forgotten whenever the map would have to grow.
-        if accounts.len() == accounts.capacity() {
-            accounts.retain(|_, account| account.strong_count() > 0);
-            let left = accounts.len();
-            accounts.reserve(left);
+        let (caller, called) = oneshot::channel();
+        line.join(request.account, ticket, caller);
+        call(line);
+        Ok(Place { places: self, lane, account: request.account, ticket, called, since: None })
+    }
+
+    /// The requests that have a place or wait for one, apart from doubtful ones.
+    pub fn in_progress(&self) -> u64 {
+        self.0.lock().lanes[..Lane::Doubtful as usize].iter().map(|(line, _)| line.taken + line.waiting).sum()
+    }
+}
+
+fn call(line: &mut Line<oneshot::Sender<()>>) {
+    while let Some(caller) = line.serve() {
+        let _is_leaving = caller.send(());
+    }
+}
+
+impl Place<'_> {
+    /// Waits for the place.
+    pub async fn take(&mut self) {
+        let _ = (&mut self.called).await;
+        self.since = Some(Instant::now());
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let inner = &mut *self.places.0.lock();
+        let (line, _) = &mut inner.lanes[self.lane as usize];
+        if line.leave(self.account, self.ticket) {
+            call(line);
         }
-        let share = Arc::new(Semaphore::new(WHOLE_SHARE));
-        let account = Arc::new(Account { share, first_in_line: Default::default() });
-        accounts.insert(key, Arc::downgrade(&account));
-        account
+        if let Some(since) = self.since.filter(|_| self.lane == Lane::Withdrawals) {
+            inner.lately.0 += 1.0;
+            // A gap in the log says nothing of the next trips.
+            let trip_ms = since.elapsed().min(Duration::from_secs(1)).as_millis() as f64;
+            inner.trip_ms += (trip_ms - inner.trip_ms) / 256.0;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+    use federation::Params;
+    use futures::FutureExt;
 
     use super::*;
+    use crate::world::{BTC, World};
 
-    fn account(number: u8) -> Key {
-        Key([number; 32])
+    /// A gateway with this many places, which serve as many in a second.
+    fn gateway(limit: usize) -> (World, Places) {
+        let params = Params { log_bytes_per_s: 200 * REQUEST_BYTES, ..Params::default() };
+        let (world, places) = (World::funded(params, &[BTC; 20]), Places::new(limit));
+        places.fit(&world.state, &[]);
+        (world, places)
+    }
+
+    fn join<'a>(places: &'a Places, world: &World, request: &Request) -> Result<Place<'a>, u16> {
+        places.join(&world.state, request, places.ticket(request.message(world.state.id()).0))
+    }
+
+    fn has_a_place(place: &mut Place) -> bool {
+        place.take().now_or_never().is_some()
     }
 
     #[test]
-    fn one_account_leaves_places_for_the_others() {
-        let places = Places::new(24);
-        let held: Vec<_> = (0..100).filter_map(|_| places.take(account(1), 0).now_or_never()).collect();
-        assert_eq!(held.len(), 6);
-        assert!(places.take(account(2), 0).now_or_never().is_some());
+    fn what_cannot_be_served_soon_is_told_when_to_come_back_and_then_passes_all_that_came_later() {
+        let (mut world, places) = gateway(1);
+        let requests = [(); 1_002].map(|()| world.request(1_000));
+        let answers = requests.each_ref().map(|request| join(&places, &world, request));
+        let told = [401, 402, 1_001].map(|at| answers[at].as_ref().err().copied());
+        assert_eq!(told, [None, Some(1), Some(4)]);
+        assert!(places.has_seen(&requests[402].message(world.state.id()).0) && !places.has_seen(&[0; 32]));
+
+        let first = answers.into_iter().next();
+        let [mut later, mut earlier] = [700, 402].map(|at| join(&places, &world, &requests[at]).unwrap());
+        drop(first);
+        assert!(has_a_place(&mut earlier) && !has_a_place(&mut later));
     }
 
     #[test]
-    fn no_more_places_are_given_out_than_the_state_has_room_for() {
-        let places = &Places::new(400);
-        places.fit(u64::MAX, 10);
-        let mut waiting: FuturesUnordered<_> = (0..200).map(|it| places.take(account(it), 0)).collect();
-        let mut held = Vec::new();
-        let counts = [10, 5, 30, 1_000].map(|room| {
-            places.fit(u64::MAX, room);
-            held.extend((0..1_000).filter_map(|_| waiting.next().now_or_never()?));
-            held.len()
-        });
-        assert_eq!(counts, [10, 10, 30, 200]);
+    fn a_transfer_and_a_withdrawal_wait_neither_for_each_other_nor_for_an_overdraft() {
+        let (mut world, places) = gateway(1);
+        let payee = world.stranger().1;
+        let requests = [world.request(1_000 * BTC), world.transfer(payee, BTC), world.request(1_000)];
+        let mut first = requests.each_ref().map(|request| join(&places, &world, request).unwrap());
+        let mut second = requests.each_ref().map(|request| join(&places, &world, request).unwrap());
+        assert!(first.iter_mut().all(has_a_place) && !second.iter_mut().any(has_a_place));
     }
 
     #[test]
-    fn a_busy_accounts_share_follows_the_room() {
-        let places = Places::new(400);
-        let _keeps_it_busy = places.take(account(1), 0).now_or_never();
-        let further = [1_000, 40, 1_000].map(|room| {
-            places.fit(u64::MAX, room);
-            Vec::from_iter((0..400).filter_map(|_| places.take(account(1), 0).now_or_never())).len()
-        });
-        assert_eq!(further, [99, 9, 99]);
+    fn an_account_with_one_refusal_passes_a_crowd_that_would_be_refused() {
+        let (mut world, places) = gateway(4);
+        assert!(matches!(world.withdraw(1_000 * BTC), Event::Refused { .. }));
+        let crowd = [(); 3].map(|()| Request { account: world.stranger().1, ..world.request(1_000) });
+        let [first, mut second, _third] =
+            crowd.each_ref().map(|request| join(&places, &world, request).unwrap());
+        let request = world.request(1_000);
+        let mut sound = join(&places, &world, &request).unwrap();
+        drop(first);
+        assert!(has_a_place(&mut sound) && !has_a_place(&mut second));
     }
 
     #[test]
-    fn a_newcomer_waits_for_one_request_of_each_account_and_not_for_all() {
-        let places = &Places::new(8);
-        let ask = async |number| (number, places.take(account(number), 0).await);
-        let mut waiting: FuturesUnordered<_> = (0..300).map(|index| ask((index % 3) as u8)).collect();
-        let mut held: Vec<_> = (0..300).filter_map(|_| waiting.next().now_or_never()?).collect();
-        waiting.push(ask(9));
-        assert!(waiting.next().now_or_never().is_none() && held.len() == 8);
-        let mut serve_next = || {
-            held.pop();
-            let (number, place) = (0..10).find_map(|_| waiting.next().now_or_never()?).unwrap();
-            held.insert(0, (number, place));
-            number
+    fn a_gateway_leaves_room_for_what_others_pass_on_and_takes_it_back_when_they_stop() {
+        let (mut world, places) = gateway(1_000);
+        let count = |world: &World, events: &[Event]| {
+            places.fit(&world.state, events);
+            places.0.lock().lanes[Lane::Withdrawals as usize].0.places
         };
-        assert!((0..4).any(|_| serve_next() == 9));
-    }
-
-    #[test]
-    fn a_crowd_of_a_worse_rank_takes_no_place_of_rank_0_and_is_passed_by_a_better_one() {
-        let places = &Places::new(8);
-        let ask = async |number, rank| (number, places.take(account(number), rank).await);
-        let mut waiting: FuturesUnordered<_> = (0..100).map(|number| ask(number, 2)).collect();
-        let mut held: Vec<_> = (0..100).filter_map(|_| waiting.next().now_or_never()?).collect();
-        assert!(held.len() == 2 && ask(0, 0).now_or_never().is_some());
-        assert!(ask(200, 1).now_or_never().is_none(), "it leaves the line, and takes nothing with it");
-        waiting.push(ask(201, 1));
-        assert!(waiting.next().now_or_never().is_none());
-        held.pop();
-        assert_eq!(waiting.next().now_or_never().unwrap().unwrap().0, 201);
-    }
-
-    #[test]
-    fn one_account_that_has_had_a_refusal_does_not_starve_one_that_has_had_two() {
-        let places = &Places::new(8);
-        let ask = async |number, rank| (number, places.take(account(number), rank).await);
-        let mut waiting: FuturesUnordered<_> = (0..100).map(|_| ask(1, 1)).collect();
-        let mut held: Vec<_> = (0..100).filter_map(|_| waiting.next().now_or_never()?).collect();
-        waiting.push(ask(2, 2));
-        assert!(waiting.next().now_or_never().is_none());
-        held.pop();
-        assert_eq!((0..10).find_map(|_| waiting.next().now_or_never()?).unwrap().0, 2);
-    }
-
-    #[test]
-    fn a_stream_of_a_better_rank_does_not_starve_an_account_with_many_refusals() {
-        let places = &Places::new(8);
-        let ask = async |number, rank| (number, places.take(account(number), rank).await);
-        let mut held: Vec<_> = (1..=2).filter_map(|number| ask(number, 1).now_or_never()).collect();
-        let mut waiting = FuturesUnordered::from_iter([ask(0, 1_000)]);
-        let serve_next = |number| {
-            waiting.push(ask(number, 1));
-            assert!(waiting.next().now_or_never().is_none());
-            held.pop();
-            held.insert(0, (0..10).find_map(|_| waiting.next().now_or_never()?).unwrap());
-            held[0].0
-        };
-        assert_eq!([3, 4, 5].map(serve_next), [3, 0, 4]);
-    }
-
-    #[test]
-    fn accounts_that_have_left_are_forgotten() {
-        let places = Places::new(8);
-        (0..=255).for_each(|number| drop(places.take(account(number), 0).now_or_never()));
-        assert!(places.accounts.lock().len() < 16);
+        let foreign = vec![world.withdraw(1_000); 96];
+        assert_eq!([count(&world, &foreign), count(&world, &[])], [200, 50]);
+        world.wait(5_000);
+        assert_eq!(count(&world, &[]), 199);
     }
 }

@@ -101,6 +101,7 @@ impl Fault {
             detail: self.to_string(),
             position,
             price: None,
+            retry_after_s: None,
         }
     }
 }

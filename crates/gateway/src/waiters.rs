@@ -13,8 +13,8 @@ use crate::index::Decision;
 pub(crate) enum News {
     Decided(Decision),
     Deferred(Deferral),
-    /// It got no place.
-    NotPassedOn,
+    /// It got no place, and should come back after this many seconds.
+    NotPassedOn(u16),
     /// The log has said nothing of it in time.
     Overdue,
 }

@@ -19,7 +19,7 @@ use crate::api::Problem;
 /// gateway nothing. It allows for 20,000 a second, with answers after 0.2 s. A larger one moves through the log in lumps.
 pub(super) const WINDOW: usize = 4_096;
 const PAUSES: Backoff = Backoff { first: Duration::from_millis(50), longest: Duration::from_secs(8) };
-/// For a gateway that has no room. It is what `Retry-After` says.
+/// For a gateway that has no room, and does not say when it will have.
 const PAUSES_WHILE_FULL: Backoff = Backoff { first: Duration::from_secs(1), ..PAUSES };
 
 impl Client {
@@ -71,7 +71,13 @@ async fn repeat<T, F: Future<Output = Result<T, Error>>>(
         // A request keeps its slot while the gateway is in trouble, so that the calls do not grow with the backlog.
         slot.take_if(|_| error.problem().is_some_and(Problem::is_premature));
         let pauses = if error.problem().is_some_and(Problem::is_shed) { PAUSES_WHILE_FULL } else { PAUSES };
-        let pause = pauses.pause(repeats, seed);
+        let pause = match error.problem().and_then(|problem| problem.retry_after_s) {
+            // It keeps the request's place, which a growing pause would sleep through.
+            Some(seconds) => {
+                Duration::from_secs(seconds.into()).clamp(PAUSES_WHILE_FULL.first, PAUSES.longest)
+            }
+            None => pauses.pause(repeats, seed),
+        };
         if Instant::now() + pause > deadline {
             return Err(error);
         }

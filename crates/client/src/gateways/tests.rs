@@ -28,7 +28,16 @@ const UNDECIDED: Reply = Reply::Fail(503, "undecided");
 
 fn problem(status: u16, code: &str) -> Problem {
     let (kind, title, detail) = Default::default();
-    Problem { kind, title, status, code: code.into(), detail, position: Position(1), price: None }
+    Problem {
+        kind,
+        title,
+        status,
+        code: code.into(),
+        detail,
+        position: Position(1),
+        price: None,
+        retry_after_s: None,
+    }
 }
 
 fn request() -> SignedRequest {
@@ -135,6 +144,21 @@ async fn repeats_grow_rarer_and_end_with_the_last_error() {
         let answer = Client::new([url]).withdraw(&request(), Duration::from_millis(patience_ms)).await;
         assert!(answer.unwrap_err().problem().is_some_and(|problem| problem.status == 503));
         assert!((1..=most).contains(&calls.load(Relaxed)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_keeps_a_place_is_called_when_it_says_within_bounds() {
+    for (seconds, expected) in [(0, 21), (3, 7), (60, 3)] {
+        let calls = Arc::new(AtomicUsize::new(0));
+        let counter = Arc::clone(&calls);
+        let busy = move |_| {
+            counter.fetch_add(1, Relaxed);
+            let problem = Problem { retry_after_s: Some(seconds), ..problem(503, "busy") };
+            std::future::ready(Err::<(), _>(problem.into()))
+        };
+        Client::new([""]).deliver(Duration::from_millis(20_500), busy).await.unwrap_err();
+        assert_eq!(calls.load(Relaxed), expected);
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{CeremonyId, EarlyList, MemberSet, PlanNumber, Planned, State, Uptime
 /// No longer span is believed.
 const MAX_MS: u64 = 5_000;
 /// A payout that takes this long has met liars or faults, which no measure of turns foretells.
-const TROUBLE_MS: u64 = 1_000;
+pub(super) const TROUBLE_MS: u64 = 1_000;
 
 /// What a member has measured of a payout. Only speed depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +93,12 @@ impl Turns {
         };
         let (planned_at, needed_at) = unsigned.fold((self.needed_at, self.needed_at), next);
         planned_at + needed_at.since(planned_at) / 2 + self.turn_ms
+    }
+
+    /// The same if all of their queue is believed, with the length of a turn and a payout's usual age when it is signed.
+    pub(super) fn forecast(&self, unsigned: impl Iterator<Item = Uptime>) -> (Uptime, u64, u64) {
+        let last = unsigned.fold(self.needed_at, |before, planned_at| planned_at.max(before + self.turn_ms));
+        (last + self.turn_ms, self.turn_ms, self.age_ms)
     }
 }
 

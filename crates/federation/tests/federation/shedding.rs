@@ -1,6 +1,8 @@
 //! What gateways ask the state before they pass a request on.
 
-use federation::{Epoch, Event, Params, Request, RequestId, withdrawals::Deferral};
+use federation::{
+    Epoch, Event, Params, Request, RequestId, Statement, planner::Timing, withdrawals::Deferral,
+};
 
 use crate::{
     withdrawals::{deferral, refusal},
@@ -62,12 +64,38 @@ fn an_id_is_judged_by_the_later_of_the_two_clocks() {
 fn the_room_is_about_what_is_accepted_while_nothing_is_signed() {
     let mut world = World::funded(Params::default(), &[BTC; 200]);
     world.unsigned.insert(Epoch(0));
-    let room = world.state.room_for_withdrawals();
-    let requests: Vec<_> = (0..room).map(|_| world.request(10_000)).collect();
+    let room = world.state.room(0).places;
+    let requests: Vec<_> = (0..room * 5 / 4).map(|_| world.request(10_000)).collect();
     requests.iter().for_each(|request| world.post(request));
     world.step();
     let accepted = world.state.next_sequence().0;
-    assert!((room * 8 / 10..room).contains(&accepted), "{accepted} of {room}");
-    assert_eq!(shed(&world, requests.last().unwrap()), Some(Deferral::AwaitingSignatures));
-    assert_eq!(world.state.room_for_withdrawals(), 967, "transfers still need places");
+    assert!((room..room * 12 / 10).contains(&accepted), "{accepted} of {room}");
+    assert_eq!(world.state.room(0).places, 0);
+    let last = requests.last().unwrap();
+    assert_eq!(shed(&world, last), Some(Deferral::AwaitingSignatures));
+    assert!(world.state.would_accept(last), "a full queue does not make it doubtful");
+}
+
+#[test]
+fn the_room_follows_the_turns_but_prompt_signatures_outweigh_a_members_word() {
+    let mut world = World::funded(Params { max_backlog_ms: 600_000, ..Params::default() }, &[BTC; 200]);
+    world.publishes = false;
+    let mut pay = |age_ms, turn_ms| {
+        world.withdraw(10_000);
+        world.wait(age_ms);
+        let planned = world.planned().last().unwrap().clone();
+        let (signatures, timing) =
+            (world.signatures(&planned).unwrap(), Timing { turn_ms, ..Timing::default() });
+        world.say(0, Statement::Signed { number: planned.number, signatures, timing });
+        world.step();
+        world.state.room(500)
+    };
+    let brisk = [100; 20].map(|turn_ms| pay(500, turn_ms))[19];
+    assert!(brisk.per_s == 2_850 && (1_425..=1_800).contains(&brisk.places), "{brisk:?}");
+    let slow = [5_000; 20].map(|turn_ms| pay(500, turn_ms))[19];
+    assert!(slow.per_s > 400 && slow.places == 6 * 285, "{slow:?}");
+
+    world.withdraw(10_000);
+    world.wait(1_500);
+    assert!(world.state.room(500).places < 2 * 285, "the log shows that turns are slow");
 }
