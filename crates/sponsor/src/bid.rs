@@ -6,7 +6,7 @@
 use bitcoin::Amount;
 use chain::MempoolEntry;
 use federation::{
-    FeeRate, Height, State,
+    FeeRate, Height, Purpose, State,
     transaction::{DUST, MAX_CHILD_VBYTES, MAX_VBYTES},
 };
 
@@ -68,9 +68,13 @@ impl Market {
         fee >= self.enough.of(vbytes)
     }
 
-    /// Whether it pays enough, alone or with anyone's child.
+    /// Whether it pays enough, alone or with anyone's child. Where blocks keep passing over a sweep, the estimate is wrong,
+    /// and it must pay what payouts do.
     pub fn is_met_by(&self, need: &Need) -> bool {
-        self.is_met(need.flight.planned.fee, need.flight.planned.vbytes)
+        let planned = &need.flight.planned;
+        let is_passed_over =
+            planned.purpose == Purpose::Sweep && self.tip.since(planned.planned_tip) >= self.patience_blocks;
+        planned.fee >= if is_passed_over { self.bid } else { self.enough }.of(planned.vbytes)
             || need.children.iter().any(|(_, child)| self.is_met(child.fees.ancestor, child.ancestor_vsize))
     }
 

@@ -10,6 +10,7 @@ use crate::{
     accounts::Accounts,
     basis::RecentBlocks,
     bequests::Bequests,
+    block_space::BlockSpace,
     ceremony::Ceremony,
     coin::Coin,
     dust::DustAddresses,
@@ -42,6 +43,7 @@ pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
         LeftCoins::new(),
         Turns::default(),
         Remoteness::default(),
+        BlockSpace::default(),
     ));
     let (head, param) =
         (&snapshot[..snapshot.len() - body.len()], crate::encode(&Params::default().payouts_per_turn));

@@ -1,6 +1,6 @@
 //! P4's two minutes: no more is accepted than can be signed in time, and what must wait for that is paid later.
 
-use federation::{Epoch, Event, Params, Request, governance::Action, withdrawals::Deferral};
+use federation::{Epoch, Event, Params, Purpose, Request, governance::Action, withdrawals::Deferral};
 
 use crate::world::{BTC, World, recipient};
 
@@ -190,4 +190,75 @@ fn no_more_is_accepted_than_the_ledger_can_mine_within_the_patience() {
     let waiting = world.mempool.iter().map(|(tx, ..)| tx.base_size() as u64).sum::<u64>();
     assert!((6..=12).contains(&heights.max().unwrap()) && waiting <= 12 * 20_000, "{waiting} vB wait");
     assert!(world.count(|it| matches!(it, Event::Deferred { reason: Deferral::Overloaded, .. })) > 0);
+}
+
+#[test]
+fn a_busy_account_stops_short_of_the_limit_and_no_backlog_holds_up_a_transfer() {
+    let mut world = World::funded(Params { block_vbytes: 20_000, ..Params::default() }, &[BTC; 500]);
+    let others = [(); 100].map(|()| world.stranger());
+    for (_, account) in &others {
+        let transfer = world.transfer(*account, BTC);
+        assert!(matches!(world.ask(&transfer), Some(Event::Transferred { .. })));
+    }
+    let is_overloaded = |answer| matches!(answer, Some(Event::Deferred { reason: Deferral::Overloaded, .. }));
+    for round in 0.. {
+        let requests = [(); 100].map(|()| world.request(1_000));
+        requests[1..].iter().for_each(|request| world.post(request));
+        if is_overloaded(world.ask(&requests[0])) {
+            break;
+        }
+        assert!(round < 60, "no block has come, and nothing stops it");
+        world.report();
+    }
+    let (own, mut secrets) = (world.state.next_sequence().0, others.iter().cycle());
+    while world.state.deferral().is_none() {
+        let request = world.request(1_000);
+        assert!(matches!(world.ask_as(&secrets.next().unwrap().0, &request), Some(Event::Accepted { .. })));
+        world.report();
+    }
+    let left = world.state.next_sequence().0 - own;
+    assert!(own > 4_000 && left > 50, "it had {own}, and left {left}");
+
+    let (request, transfer) = (world.request(1_000), world.transfer(others[0].1, 1_000));
+    assert!(is_overloaded(world.ask_as(&others[99].0, &request)));
+    assert!(matches!(world.ask(&transfer), Some(Event::Transferred { .. })));
+}
+
+/// Blocks of 20,000 vB take payouts before sweeps. Returns how many the handover takes, and the withdrawals in each.
+fn handover_beside(requests_per_block: usize) -> (u64, u64) {
+    let params = Params { block_vbytes: 20_000, sweep_patience_blocks: 0, ..Params::default() };
+    let mut world = World::funded(params, &[BTC; 2_000]);
+    let mut accepted_before = 0;
+    for block in 0..110 {
+        if block == 10 {
+            world.rotate(4..8);
+            accepted_before = world.state.next_sequence().0;
+        } else if block > 10 && world.is_retired(0) {
+            return (block - 10, (world.state.next_sequence().0 - accepted_before) / (block - 10));
+        }
+        for _ in 0..10 {
+            let requests = Vec::from_iter((0..requests_per_block / 10).map(|_| world.request(1_000)));
+            if requests.first().is_some_and(|first| world.state.deferral_of(first).is_none()) {
+                requests.iter().for_each(|request| world.post(request));
+            }
+            world.step_by(100);
+        }
+        let mut waiting = std::mem::take(&mut world.mempool);
+        let flight = |tx: &bitcoin::Transaction| world.state.vault().flight_of(&tx.compute_txid()).unwrap();
+        waiting.sort_by_key(|(tx, ..)| flight(tx).planned.purpose != Purpose::Payout);
+        let mut room = 20_000_u64;
+        let (mined, rest): (Vec<_>, Vec<_>) = waiting.into_iter().partition(|(tx, ..)| {
+            room.checked_sub(flight(tx).planned.vbytes).map(|left| room = left).is_some()
+        });
+        world.mempool = rest;
+        world.mine_these(mined.into_iter().map(|(transaction, ..)| transaction).collect());
+        world.report();
+    }
+    panic!("the handover has not ended");
+}
+
+#[test]
+fn a_handover_has_half_of_the_blocks_that_our_own_payouts_would_fill() {
+    let ((calm, _), (full, paid)) = (handover_beside(0), handover_beside(1_000));
+    assert!(full <= 3 * calm && paid > 200, "{full} blocks against {calm}, with {paid} withdrawals in each");
 }

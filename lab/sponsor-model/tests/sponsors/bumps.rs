@@ -136,6 +136,23 @@ fn an_overtaken_sweep_gets_a_child_and_its_key_retires() {
 }
 
 #[test]
+fn a_sweep_that_blocks_keep_passing_over_is_raised_although_it_pays_the_estimate() {
+    let mut town = Town::unsponsored(Params { sweep_patience_blocks: 0, ..params() });
+    town.add_sponsor(BTC, 20);
+    town.market(100);
+    town.relay();
+    town.world.rotate(4..8);
+    town.relay();
+    let sweep = town.world.planned().find(|planned| planned.purpose == Purpose::Sweep).unwrap().clone();
+    town.market(110);
+    town.world.market = federation::FeeRate::per_vb(100);
+    let patience = town.world.state.params().fee_patience_blocks;
+    assert_eq!(town.blocks_to_mine(&[sweep], 2 * patience), Some(patience + 1));
+    town.advance(60);
+    assert!(town.world.is_retired(0));
+}
+
+#[test]
 fn a_sweep_does_not_get_the_last_of_the_wallet_and_a_later_payout_does() {
     let mut town = Town::unsponsored(Params { sweep_patience_blocks: 0, ..params() });
     town.add_sponsor(500 * 11_153, 2);
