@@ -34,6 +34,7 @@ mod replicas;
 mod shared;
 mod signatures;
 mod sponsors;
+mod streams;
 mod submit;
 #[cfg(test)]
 mod testing;

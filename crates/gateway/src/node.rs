@@ -6,18 +6,14 @@ use federation::Position;
 use follower::{Follower, Options, roll_call::RollCall};
 use parking_lot::Mutex;
 use service::{DataDir, Probes, http::Limits};
-use tokio::{
-    net::TcpListener,
-    sync::{Semaphore, watch},
-};
+use tokio::{net::TcpListener, sync::watch};
 
 use crate::{
     Config, Error, gauges, http, index::Index, indexer::Indexer, places::Places, present::Present,
-    pruner::Pruner, replicas::ReplicaWatch, shared::Gateway, sponsors::SponsorWatch, view::View,
-    waiters::Waiters, waits::WaitHistory,
+    pruner::Pruner, replicas::ReplicaWatch, shared::Gateway, sponsors::SponsorWatch, streams::Streams,
+    view::View, waiters::Waiters, waits::WaitHistory,
 };
 
-const MAX_EVENT_STREAMS: usize = 512;
 const CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 /// A start that takes longer may be waiting for blocks that nobody has, so calls are then turned away.
 const CALLS_WAIT_FOR_THE_START: Duration = Duration::from_secs(5);
@@ -75,7 +71,8 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         // An append ends with its place, so the places bound what the replicas are sent.
         writer: follower.writer(Duration::ZERO),
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
-        event_streams: Arc::new(Semaphore::new(MAX_EVENT_STREAMS)),
+        streams: Streams::new(limits.connections.min(service::http::spare_descriptors())),
+        overview: Default::default(),
         progress: follower.progress(),
         present: Present::default(),
         roll_call: RollCall::new(federation.clone(), follower.progress()),

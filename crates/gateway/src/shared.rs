@@ -5,11 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use client::api::{Problem, Replicas};
+use client::api::{Overview, Problem, Replicas};
 use federation::State;
 use follower::{Progress, Writer, roll_call::RollCall};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::{
     answers::{self, doubt::Doubt, signers::Signers},
@@ -19,6 +19,7 @@ use crate::{
     replicas::ReplicaWatch,
     signatures::Signatures,
     sponsors::SponsorWatch,
+    streams::Streams,
     view::View,
     waiters::Waiters,
     waits::WaitHistory,
@@ -36,8 +37,9 @@ pub(crate) struct Gateway {
     pub places: Places,
     pub writer: Writer,
     pub decision_timeout: Duration,
-    /// A permit for each open `/v1/events`.
-    pub event_streams: Arc<Semaphore>,
+    pub streams: Streams,
+    /// The last overview, with when it was begun and whether its caller had reached the present.
+    pub overview: tokio::sync::Mutex<Option<(Instant, bool, Overview)>>,
     pub progress: Progress,
     pub present: Present,
     pub roll_call: RollCall,
@@ -123,12 +125,12 @@ impl Gateway {
         read: impl Fn(&View) -> Result<T, Problem> + Copy + Send + 'static,
         is_final: fn(&T) -> bool,
     ) -> Result<T, Problem> {
-        match view.read(read).await {
+        match view.look_up(read).await {
             Ok(fact) if is_final(&fact) => return Ok(fact),
             Err(problem) if problem.status != 404 => return Err(problem),
             _ => drop(view),
         }
-        self.present().await?.read(read).await
+        self.present().await?.look_up(read).await
     }
 
     /// The problem to answer with, at the newest position.

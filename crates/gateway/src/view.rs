@@ -1,11 +1,16 @@
 //! What an answer is made from: the state and the index, at one position of the log.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use client::api::{List, Page, Problem};
 use federation::{Key, Position, RULES, RequestId, State, sheets::Mark};
+use tokio::sync::Semaphore;
 
 use crate::{index::Snapshot, problem::Fault};
+
+/// Lists, streams and dashboards get half of the threads that may block, so that none holds up what a request needs.
+static READERS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from)));
 
 /// The federation at one position of the log. Each answer is made from one view.
 pub(crate) struct View {
@@ -32,6 +37,15 @@ impl View {
 
     /// Does work that may wait for the disk, or take long, away from the threads that pass requests on.
     pub async fn read<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let turn = READERS.acquire().await;
+        self.look_up(move |view| (work(view), turn).0).await
+    }
+
+    /// The same for short work on one request, such as a quote or a proof. It waits for no [`Self::read`].
+    pub async fn look_up<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
@@ -91,5 +105,28 @@ impl View {
     /// These items, with the position that they reflect.
     pub fn list<T>(&self, caught_up: bool, items: impl IntoIterator<Item = T>) -> List<T> {
         List { position: self.state.position(), caught_up, items: items.into_iter().collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{index::Index, testing};
+
+    #[tokio::test]
+    async fn a_look_up_passes_the_reads_that_wait() {
+        let folder = tempfile::tempdir().unwrap();
+        let index = Index::open(folder.path()).unwrap();
+        let view = Arc::new(View { state: testing::state(0, &[]), index: index.snapshot(), started: true });
+        let all = std::thread::available_parallelism().unwrap().get();
+        let busy = READERS.acquire_many(all as u32).await;
+        let (started, start) = std::sync::mpsc::channel();
+        let mut read = view.read(move |_| started.send(()).unwrap()).boxed();
+        assert!((&mut read).now_or_never().is_none());
+        assert!(view.look_up(|view| view.started).await && start.try_recv().is_err());
+        drop(busy);
+        read.await;
     }
 }

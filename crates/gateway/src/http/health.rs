@@ -1,6 +1,6 @@
 //! The two reads that give the verdict. Both can be had from a gateway that has not caught up since its start.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use axum::{Json, extract::State};
 use client::api::{AlarmQuery, Alarms, Overview, Problem, Trouble};
@@ -41,7 +41,13 @@ pub(super) async fn alarms(
 #[utoipa::path(get, path = "/v1/overview", responses((status = 200, body = Overview)))]
 pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
     let is_present = gateway.present().await.is_ok();
-    let (view, doubt) = (gateway.view(), gateway.doubt(is_present));
+    // Calls that wait together share one answer, which is begun after they all came.
+    let (came, shared) = (Instant::now(), Arc::clone(&gateway));
+    let mut last = shared.overview.lock().await;
+    if let Some((.., overview)) = last.as_ref().filter(|it| it.0 > came && it.1 == is_present) {
+        return Json(overview.clone());
+    }
+    let (begun, view, doubt) = (Instant::now(), gateway.view(), gateway.doubt(is_present));
     let read = move |view: &View| {
         let (state, caught_up) = (&view.state, doubt.is_none());
         let newest =
@@ -59,7 +65,7 @@ pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
         let (federation_id, position) = (*state.id(), view.named(state.position()));
         Overview { federation_id, position, caught_up, health, alarms, replicas, sponsors, known }
     };
-    Json(view.read(read).await)
+    Json(last.insert((begun, is_present, view.read(read).await)).2.clone())
 }
 
 fn evidence(

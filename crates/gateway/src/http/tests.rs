@@ -19,6 +19,7 @@ use tempfile::TempDir;
 use super::{descriptors, reads::page_of_deposits, search};
 use crate::{
     index::{Index, Place, Start},
+    streams::Streams,
     view::View,
     waits::WaitHistory,
     world::{BTC, World, hash_at, sats},
@@ -384,5 +385,41 @@ fn after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it() {
         world.report();
         let View { state, index, .. } = Gateway::whole(&world).view(&world);
         assert_eq!(WaitHistory::resume(&state, &index).show(&state, true).waiting, u64::from(!is_taken));
+    }
+}
+
+#[tokio::test]
+async fn streams_that_join_at_any_place_and_pace_share_their_pages_and_miss_nothing() {
+    use futures::StreamExt;
+
+    let mut world = World::funded(Params::default(), &[BTC; 40]);
+    let (mut gateway, streams) = (Gateway::whole(&world), Streams::new(12));
+    let views = tokio::sync::watch::Sender::new(Arc::new(gateway.view(&world)));
+    let open =
+        |after: u64| streams.open(views.subscribe(), Place::end_of(Position(after))).map(StreamExt::boxed);
+    let starts = [0, 3, world.state.position().0];
+    let mut readers = starts.map(|after| (open(after).unwrap(), Vec::new()));
+    assert!(open(0).is_none(), "they have a quarter of the connections");
+    for round in 0..7 {
+        // Many pages to a block, or many blocks to a page.
+        for _ in 0..if round % 2 == 1 { 600 } else { 1 } {
+            let request = world.request(1_000);
+            world.post(&request);
+        }
+        world.wait(300);
+        world.withdraw(1_000);
+        views.send_replace(Arc::new(gateway.view(&world)));
+        let end = format!("id: {}\n\n", world.state.position());
+        for (_, (stream, pages)) in (1..).zip(&mut readers).filter(|(pace, _)| round % pace == 0) {
+            while !pages.last().is_some_and(|page: &axum::body::Bytes| page.ends_with(end.as_bytes())) {
+                pages.push(stream.next().await.unwrap());
+            }
+        }
+    }
+    for (after, (_, pages)) in starts.iter().zip(&readers) {
+        let text = String::from_utf8(pages.concat()).unwrap();
+        let given = text.lines().filter_map(|line| line.strip_prefix("data: "));
+        assert!(given.eq(views.borrow().index.events(Place::end_of(Position(*after))).map(|(_, json)| json)));
+        assert_eq!(pages.last().unwrap().as_ptr(), readers[0].1.last().unwrap().as_ptr());
     }
 }
