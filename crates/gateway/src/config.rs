@@ -22,7 +22,7 @@ pub struct Config {
     // if the disk cannot take that (journal/62-bounded-disks.md).
     /// With this, it drops the oldest archived volumes from its index to keep `data_dir` within the limit.
     pub disk_limit_mb: Option<follower::bound::Limit>,
-    /// How many withdrawals may be on their way to the log, unless it carries fewer in a second. Further ones queue, fairly by account.
+    /// How many withdrawals may be on their way to the log, unless it or the payouts have room for fewer. Further ones wait in line.
     #[serde(default = "default_max_in_flight")]
     pub max_in_flight: usize,
     /// Beyond this many connections, the address with the most gives way.
