@@ -1,15 +1,17 @@
 //! The one rule of admission: who gets the next of a few places. No I/O, and no clock.
 //!
 //! **The oldest ticket goes first, but an account that has just been served steps back** behind all that have not. So one
-//! that asks for little passes any flood from a few hundred accounts, a crowd is served in its order of arrival, and a
+//! that asks for little passes any flood from up to a thousand accounts, a crowd is served in its order of arrival, and a
 //! busy account has all that the others leave.
 
 use std::collections::{BTreeMap, HashMap};
 
 use federation::Key;
 
-/// An account steps back until this many others have been served. Up to one request in so many is thus "little".
-const STEP_BACK: u64 = 512;
+/// Each time that it is served, an account lets this many others pass. Up to one request in so many is thus "little".
+const STEP_BACK: u64 = 1_024;
+/// Its steps add up to this at most, which outlasts the time until other gateways' requests show in the log.
+const FURTHEST_BACK: u64 = 8 * STEP_BACK;
 /// For the search for an account that may have one of the last places. Beyond it, others hold so many that some soon end.
 const MAX_PASSED_OVER: usize = 64;
 
@@ -19,8 +21,8 @@ pub(crate) type Ticket = (u64, u64);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
     ByAge(Ticket),
-    /// Since this many had been served.
-    SteppedBack(u64),
+    /// Until this many have been served, and since that many had.
+    SteppedBack(u64, u64),
 }
 
 struct Account<T> {
@@ -80,7 +82,7 @@ impl<T> Line<T> {
     /// Gives out a place, if one is free.
     pub fn serve(&mut self) -> Option<T> {
         let spare = self.places.checked_sub(self.taken + 1)?;
-        let stepped_back = Turn::SteppedBack(0)..Turn::SteppedBack(self.served.saturating_sub(STEP_BACK));
+        let stepped_back = Turn::SteppedBack(0, 0)..Turn::SteppedBack(self.served + 1, 0);
         while let Some((_, &key)) = self.turns.range(stepped_back.clone()).next() {
             self.seat(key, |_| None);
         }
@@ -90,17 +92,28 @@ impl<T> Line<T> {
         let account = self.accounts.get_mut(&key).expect("it has a turn");
         let (_, request) = account.waiting.pop_first().expect("it has a turn");
         account.places += 1;
-        (self.waiting, self.taken, self.served) = (self.waiting - 1, self.taken + 1, self.served + 1);
-        let turn = Turn::SteppedBack(self.served);
-        self.seat(key, |_| Some(turn));
+        (self.waiting, self.taken) = (self.waiting - 1, self.taken + 1);
+        self.count_as_served(key);
         Some(request)
+    }
+
+    /// Call it also for what other gateways have served, or an account would have a share at each.
+    pub fn count_as_served(&mut self, key: Key) {
+        self.served += 1;
+        let now = self.served;
+        if self.accounts.contains_key(&key) {
+            self.seat(key, |turn| {
+                let from = if let Some(Turn::SteppedBack(until, _)) = turn { until.max(now) } else { now };
+                Some(Turn::SteppedBack((from + STEP_BACK).min(now + FURTHEST_BACK), now))
+            });
+        }
     }
 
     /// Puts an account where it belongs. `step` changes the turn to which it has stepped back, if it has.
     fn seat(&mut self, key: Key, step: impl FnOnce(Option<Turn>) -> Option<Turn>) {
         let account = self.accounts.get_mut(&key).expect("it has joined");
         let before = account.turn.inspect(|turn| _ = self.turns.remove(turn));
-        let back = step(before.filter(|turn| matches!(turn, Turn::SteppedBack(_))));
+        let back = step(before.filter(|turn| matches!(turn, Turn::SteppedBack(..))));
         account.turn = account.waiting.keys().next().map(|oldest| back.unwrap_or(Turn::ByAge(*oldest)));
         match account.turn {
             Some(turn) => _ = self.turns.insert(turn, key),
@@ -142,16 +155,33 @@ mod tests {
 
     #[test]
     fn a_crowd_is_served_by_age_and_so_is_an_account_that_asks_for_little() {
-        let mut line = line(1, (0..5_000).map(|it| if it % 600 == 0 { 0 } else { it }));
+        let mut line = line(1, (0..5_000).map(|it| if it % 1_100 == 0 { 0 } else { it }));
         assert!((0..5_000).all(|ticket| next(&mut line).unwrap().1 == ticket));
         assert!(line.accounts.is_empty() && line.turns.is_empty() && line.waiting + line.taken == 0);
     }
 
     #[test]
     fn a_crowd_does_not_starve_a_busy_account() {
-        let mut line = line(1, (0..6_000).map(|it| if it < 100 { 0 } else { it }));
+        let mut line = line(1, (0..12_000).map(|it| if it < 100 { 0 } else { it }));
         let served = (0..10 * STEP_BACK).filter(|_| next(&mut line).unwrap().0 == 0).count();
         assert_eq!(served, 10);
+    }
+
+    #[test]
+    fn bots_that_send_other_requests_to_each_gateway_get_no_more_than_at_one() {
+        // The bots' tickets are the oldest. The crowd sends each request to all five gateways.
+        let mut line = line(1, (0..30_000).map(|it| if it < 10_000 { it % 100 } else { it }));
+        let (mut bots, mut on_their_way) = (0, BTreeMap::new());
+        for time in 0..15_000 {
+            let (from, _) = next(&mut line).unwrap();
+            if from < 100 {
+                bots += 5;
+                on_their_way.insert(time + 1_000, from);
+            }
+            let shown = on_their_way.remove(&time);
+            shown.into_iter().for_each(|from| (0..4).for_each(|_| line.count_as_served(account(from))));
+        }
+        assert!((1_500..2_500).contains(&bots), "{bots} beside a crowd of {}", 15_000 - bots / 5);
     }
 
     #[test]

@@ -4,12 +4,12 @@
 //! Gateways know nothing of one another. Each takes the part of the room that its requests have lately had of the log.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     time::{Duration, Instant},
 };
 
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{Digest, Event, Key, Request, State, Uptime};
+use federation::{Digest, Event, Key, Request, RequestId, State, Uptime};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -35,12 +35,23 @@ const LEAST_PLACES: (u64, u64) = (8, 256);
 
 /// What needs no turn must not wait behind what does. And accounts are cheap, while a request that is not accepted is free.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Lane {
+pub(crate) enum Lane {
     Withdrawals,
     /// With openings.
     Transfers,
     /// Those that would not be accepted now, and those of accounts with a refusal since they last paid.
     Doubtful,
+}
+
+/// The lanes in which a request needs a place, one after the other, each with its ticket there.
+pub(crate) fn lanes(state: &State, request: &Request, ticket: u64) -> Vec<(Lane, u64)> {
+    let is_sound = state.would_accept(request);
+    let refusals =
+        if is_sound { state.accounts().refusals(&request.account).min(MAX_REFUSALS) } else { MAX_REFUSALS };
+    let doubtful =
+        (refusals > 0).then_some((Lane::Doubtful, ticket + u64::from(refusals) * TICKETS_PER_REFUSAL));
+    let own = if request.is_withdrawal() { Lane::Withdrawals } else { Lane::Transfers };
+    doubtful.into_iter().chain(is_sound.then_some((own, ticket))).collect()
 }
 
 /// Covers all of a request, and its signature.
@@ -61,6 +72,8 @@ struct Inner {
     tickets: [HashMap<Name, u64>; 2],
     issued: u64,
     calls: u64,
+    /// The withdrawals that have a place.
+    passed_on: HashSet<(Key, RequestId)>,
     /// The withdrawals that the log has lately carried: this gateway's, and all.
     lately: (f64, f64),
     fitted: Uptime,
@@ -73,6 +86,7 @@ pub(crate) struct Place<'a> {
     places: &'a Places,
     lane: Lane,
     account: Key,
+    id: RequestId,
     ticket: Ticket,
     called: oneshot::Receiver<()>,
     since: Option<Instant>,
@@ -86,6 +100,7 @@ impl Places {
             tickets: Default::default(),
             issued: 0,
             calls: 0,
+            passed_on: HashSet::new(),
             lately: (0.0, 0.0),
             fitted: Uptime(0),
             trip_ms: LATELY_MS,
@@ -95,16 +110,20 @@ impl Places {
     /// Follows a block. More places than the log serves in a second would only lengthen the replicas' queues.
     pub fn fit(&self, state: &State, events: &[Event]) {
         let inner = &mut *self.0.lock();
-        let carried = events.iter().filter(|event| match event {
-            Event::Deferred { request, .. } => request.is_withdrawal(),
-            event => matches!(event, Event::Accepted { .. }),
-        });
         let before = std::mem::replace(&mut inner.fitted, state.uptime());
         let kept = (-(state.uptime().since(before) as f64) / LATELY_MS).exp();
-        let (own, all) = (inner.lately.0 * kept, inner.lately.1 * kept);
-        // The places of this block's requests are only about to end.
-        inner.lately = (own, all + carried.count() as f64);
-        let part = |whole: u64| (whole as f64 * ((own + HEAD_START) / (all + HEAD_START)).min(1.0)) as u64;
+        let (mut own, mut all) = (inner.lately.0 * kept, inner.lately.1 * kept);
+        for event in events {
+            let (Event::Accepted { request, .. } | Event::Deferred { request, .. }) = event else { continue };
+            all += f64::from(request.is_withdrawal());
+            if inner.passed_on.contains(&(request.account, request.id)) {
+                own += 1.0;
+            } else if matches!(event, Event::Accepted { .. }) {
+                inner.lanes[Lane::Withdrawals as usize].0.count_as_served(request.account);
+            }
+        }
+        inner.lately = (own, all);
+        let part = |whole: u64| (whole as f64 * (own + HEAD_START) / (all + HEAD_START)) as u64;
 
         let (log_per_s, room) =
             (state.params().log_bytes_per_s / REQUEST_BYTES, state.room(inner.trip_ms as u64));
@@ -112,7 +131,6 @@ impl Places {
         let least =
             (room.per_s.min(log_per_s) * inner.trip_ms as u64 / 8_000).clamp(LEAST_PLACES.0, LEAST_PLACES.1);
         let places = part(room.places.min(log_per_s)).max(least).min(most);
-        // Doubtful requests may take turns too. They count as others', so the first lane makes way for them.
         let sizes = [(places, part(room.per_s.min(log_per_s))), (most, 0), (places.div_ceil(4), 0)];
         for ((line, speed), (places, per_s)) in inner.lanes.iter_mut().zip(sizes) {
             (line.places, *speed) = (places, per_s.max(places).max(1));
@@ -139,17 +157,10 @@ impl Places {
 
     /// Puts a request in line, by its ticket. If its turn would not come soon, says instead
     /// after how many seconds it should come back.
-    pub fn join(&self, state: &State, request: &Request, ticket: u64) -> Result<Place<'_>, u16> {
-        let refusals =
-            if state.would_accept(request) { state.accounts().refusals(&request.account) } else { u32::MAX };
-        let lane = match refusals {
-            0 if request.is_withdrawal() => Lane::Withdrawals,
-            0 => Lane::Transfers,
-            _ => Lane::Doubtful,
-        };
+    pub fn join(&self, request: &Request, (lane, ticket): (Lane, u64)) -> Result<Place<'_>, u16> {
         let inner = &mut *self.0.lock();
         inner.calls += 1;
-        let ticket = (ticket + u64::from(refusals.min(MAX_REFUSALS)) * TICKETS_PER_REFUSAL, inner.calls);
+        let ticket = (ticket, inner.calls);
         let (line, per_s) = &mut inner.lanes[lane as usize];
         let (waiting, older) = line.ahead(&request.account, ticket);
         if waiting > SOON_S * *per_s {
@@ -158,7 +169,15 @@ impl Places {
         let (caller, called) = oneshot::channel();
         line.join(request.account, ticket, caller);
         call(line);
-        Ok(Place { places: self, lane, account: request.account, ticket, called, since: None })
+        Ok(Place {
+            places: self,
+            lane,
+            account: request.account,
+            id: request.id,
+            ticket,
+            called,
+            since: None,
+        })
     }
 
     /// The requests that have a place or wait for one, apart from doubtful ones.
@@ -177,7 +196,10 @@ impl Place<'_> {
     /// Waits for the place.
     pub async fn take(&mut self) {
         let _ = (&mut self.called).await;
-        self.since = Some(Instant::now());
+        if self.lane == Lane::Withdrawals {
+            self.since = Some(Instant::now());
+            self.places.0.lock().passed_on.insert((self.account, self.id));
+        }
     }
 }
 
@@ -188,8 +210,8 @@ impl Drop for Place<'_> {
         if line.leave(self.account, self.ticket) {
             call(line);
         }
-        if let Some(since) = self.since.filter(|_| self.lane == Lane::Withdrawals) {
-            inner.lately.0 += 1.0;
+        if let Some(since) = self.since {
+            inner.passed_on.remove(&(self.account, self.id));
             // A gap in the log says nothing of the next trips.
             let trip_ms = since.elapsed().min(Duration::from_secs(1)).as_millis() as f64;
             inner.trip_ms += (trip_ms - inner.trip_ms) / 256.0;
@@ -214,7 +236,8 @@ mod tests {
     }
 
     fn join<'a>(places: &'a Places, world: &World, request: &Request) -> Result<Place<'a>, u16> {
-        places.join(&world.state, request, places.ticket(request.message(world.state.id()).0))
+        let ticket = places.ticket(request.message(world.state.id()).0);
+        places.join(request, lanes(&world.state, request, ticket)[0])
     }
 
     fn has_a_place(place: &mut Place) -> bool {
@@ -257,6 +280,7 @@ mod tests {
         let mut sound = join(&places, &world, &request).unwrap();
         drop(first);
         assert!(has_a_place(&mut sound) && !has_a_place(&mut second));
+        assert!(lanes(&world.state, &request, 7)[1..] == [(Lane::Withdrawals, 7)], "it still waits its turn");
     }
 
     #[test]
@@ -267,7 +291,7 @@ mod tests {
             places.0.lock().lanes[Lane::Withdrawals as usize].0.places
         };
         let foreign = vec![world.withdraw(1_000); 96];
-        assert_eq!([count(&world, &foreign), count(&world, &[])], [200, 50]);
+        assert_eq!([count(&world, &[]), count(&world, &foreign)], [200, 50]);
         world.wait(5_000);
         assert_eq!(count(&world, &[]), 199);
     }
