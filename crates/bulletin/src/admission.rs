@@ -41,16 +41,12 @@ pub trait Admission: Send + Sync {
         None
     }
 
-    /// Whether the application wants blocks at full pace although no entry waits. A leader asks this
-    /// at every pacing interval, and it must not block.
-    fn urgent(&self) -> bool;
-
     /// How long the application can go without a block, if that is longer than usual. It must not block.
     fn rest(&self) -> Option<std::time::Duration> {
         None
     }
 
-    /// A Unix time for which an urgent application wants a block, and not a moment later. It must not block.
+    /// A Unix time from which the application wants a block, although no entry waits. A leader asks often, and it must not block.
     fn deadline_ms(&self) -> Option<u64> {
         None
     }
@@ -147,9 +143,5 @@ impl Admission for AdmitAll {
 
     fn is_from_member(&self, _key: &[u8; 32], _message: &[u8], _signature: &[u8; 64]) -> bool {
         true
-    }
-
-    fn urgent(&self) -> bool {
-        false
     }
 }

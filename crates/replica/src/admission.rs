@@ -70,10 +70,6 @@ impl Admission for Hook {
         })
     }
 
-    fn urgent(&self) -> bool {
-        self.state.borrow().as_ref().is_some_and(|state| state.is_urgent())
-    }
-
     fn rest(&self) -> Option<Duration> {
         let state = self.state.borrow().clone()?;
         // A state that lags cannot tell.
@@ -82,7 +78,12 @@ impl Admission for Hook {
     }
 
     fn deadline_ms(&self) -> Option<u64> {
-        Some(self.state.borrow().as_ref()?.batch_deadline()?.0)
+        let state = self.state.borrow().clone()?;
+        if state.is_review_due() {
+            return Some(0);
+        }
+        // While the log's clock is ahead of ours it stands still, and a batch counts blocks.
+        state.batch_deadline().map(|at| if state.now().0 > service::now_ms() { 0 } else { at.0 })
     }
 
     fn health(&self) -> Vec<u8> {

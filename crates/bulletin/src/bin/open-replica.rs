@@ -51,10 +51,6 @@ impl Admission for ByPrefix {
     fn confirmers(&self, _volume: u64) -> Option<Confirmers> {
         Some(Confirmers { base: 0, position: u64::MAX, committees: self.0.clone() })
     }
-
-    fn urgent(&self) -> bool {
-        false
-    }
 }
 
 fn main() -> Result<(), Box<dyn Error>> {

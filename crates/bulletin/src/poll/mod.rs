@@ -35,6 +35,12 @@ pub(crate) const MAX_MEMBERS: usize = 1024;
 /// Stands for the question of an answer that nobody has asked for.
 pub(crate) const UNPROMPTED: Hash = [0; 32];
 
+/// How long a block or a round of questions keeps this many members' answers to itself. So a replica takes about 2,000 of each
+/// kind in a second, however large the committee is.
+pub(crate) fn members_time(members: usize) -> Duration {
+    Duration::from_micros(500 * members as u64)
+}
+
 /// The start of a member's key. It only tells an asker which keys to try.
 pub type KeyPrefix = [u8; 4];
 

@@ -5,8 +5,9 @@
 //! with the others. Time counts only while a quorum's echoes are on time, since else the fault may be ours, and no other leader
 //! would do better.
 //!
-//! **One rule: we only *object* to a late leader, and give its term up once `f + 1` do.** A vote to give up cannot be taken
-//! back, and costs the leader our votes. An objection can, so one voter's hiccup costs nothing more than its length.
+//! **One rule: we give a term up once its leader is late, and `f + 1` replicas object to it.** A vote to give up cannot be taken
+//! back, and costs the leader our votes. An objection can, so one voter's hiccup costs nothing more than its length. We object
+//! when half of our patience is over, so that the objections travel during the other half.
 //!
 //! The others make way for the first replica in the list once that has long been without fault.
 
@@ -25,8 +26,9 @@ pub(super) const BEAT_EVERY: Duration = Duration::from_millis(15);
 const RESTING_BEAT_EVERY: Duration = Duration::from_millis(250);
 /// Work comes in runs, so beats stay quick for this long after the last.
 const REST_AFTER: Duration = Duration::from_secs(1);
-/// An echo may be this much later than the quickest, or twice the longest recent pause. Less would hardly shorten a change of leader.
-const LEAST_PATIENCE: Duration = Duration::from_millis(75);
+/// An echo is in doubt this long after the quickest, and late after twice that. Machines that share their processors stop for
+/// 100 ms, and a change of leader costs more.
+const LEAST_PATIENCE: Duration = Duration::from_millis(80);
 /// What is known of a link fades by one part in this many of the time that passes.
 const FADE: u32 = 64;
 /// A block may take this many round trips to a quorum, if that is more than a view's timeout.
@@ -84,7 +86,7 @@ pub(super) struct Situation {
 pub(super) enum Cause {
     /// The leader makes way, or may have proposed in this term before it lost its disk.
     Declined,
-    /// More than `f` object to it.
+    /// It is late, and more than `f` object to it.
     Opposed,
     /// Too many have given up already.
     Hopeless,
@@ -113,6 +115,8 @@ pub(super) struct Lookout {
     grew_at: Instant,
     /// Until when the application has let the next block wait.
     block_owed_from: Instant,
+    /// When the leader's echo was last beyond doubt.
+    echoed_at: Instant,
     is_overdue: bool,
     overdue_terms: usize,
     final_blocks: u32,
@@ -143,6 +147,7 @@ impl Lookout {
             final_view: floor,
             grew_at: now,
             block_owed_from: now,
+            echoed_at: now,
             is_overdue: false,
             overdue_terms: 0,
             final_blocks: 0,
@@ -196,11 +201,18 @@ impl Lookout {
     pub fn look(&mut self, situation: Situation, now: Instant) -> Option<Cause> {
         self.keep_time(situation, now);
         let (leader, limit) = (leader_of(self.term, self.max_faulty), self.block_limit());
-        let owed_from = situation.demanded_at.into_iter().fold(self.block_owed_from, Instant::min);
+        let (patience, echo_limit) = (self.patience(), self.echo_limit());
+        let overdue_by = |place| self.overdue_by(place, patience, echo_limit, now);
+        let is_doubted = !overdue_by(leader).is_zero();
+        let late = (0..self.peers.len()).filter(|place| overdue_by(*place) > patience);
+        let late = late.fold(0u32, |all, place| all | 1 << place);
+        if !is_doubted {
+            self.echoed_at = now;
+        }
+        let owed_from = situation.demanded_at.unwrap_or(now).min(self.block_owed_from).min(self.echoed_at);
         self.is_overdue =
             situation.is_unfair || now - owed_from.max(self.term_began).max(self.excused_at) > limit;
-        let late = (0..self.peers.len()).filter(|place| self.is_late(*place, now));
-        let objections = late.fold(u32::from(self.is_overdue) << leader, |all, place| all | 1 << place);
+        let objections = late | u32::from(is_doubted || self.is_overdue) << leader;
         let before = self.peers[self.me].beat;
         (self.peers[self.me].beat.objections, self.peers[self.me].beat.mood) = (objections, situation.mood);
         self.peers[self.me].beat.leads_from = if self.makes_way(now) { u64::MAX } else { self.first_term };
@@ -211,9 +223,10 @@ impl Lookout {
         // If all leaders fail in turn, haste does not help, and terms must not race.
         let terms = self.term.saturating_sub(term_of(self.final_view));
         let may_hurry = terms <= self.max_faulty as u64 + 1 + SILENT_TERMS || self.is_overdue;
+        let is_late = self.is_overdue || late >> leader & 1 == 1;
         let causes = [
             (may_hurry && self.peers[leader].beat.leads_from > self.term, Cause::Declined),
-            (may_hurry && self.is_opposed(leader, now), Cause::Opposed),
+            (may_hurry && is_late && self.is_opposed(leader, now), Cause::Opposed),
             (self.is_hopeless(now), Cause::Hopeless),
             (now - self.block_owed_from.max(self.term_began) > ALONE_AFTER * limit, Cause::Standstill),
         ];
@@ -263,7 +276,8 @@ impl Lookout {
     }
 
     fn is_on_time(&self, peer: &Peer, now: Instant) -> bool {
-        peer.allowance().is_some_and(|allowance| peer.lag(self.rested_at, now) <= allowance)
+        // Our own pause must excuse the leader before it makes it late.
+        peer.allowance().is_some_and(|it| peer.lag(self.rested_at, now) <= it + LEAST_PATIENCE / 2)
     }
 
     /// What is allowed for the echoes of the nearest quorum. Liars can raise it only while they are needed.
@@ -295,10 +309,18 @@ impl Lookout {
         1 << (self.overdue_terms / (self.max_faulty + 1))
     }
 
-    fn is_late(&self, place: usize, now: Instant) -> bool {
+    /// Where more replicas than can lie have paused lately, another leader would too. One's own pauses earn it nothing.
+    fn patience(&self) -> Duration {
+        let mut pauses: Vec<_> = self.others().map(|peer| peer.pause).collect();
+        pauses.sort_unstable();
+        pauses.into_iter().nth_back(self.max_faulty).unwrap_or_default().max(LEAST_PATIENCE)
+    }
+
+    /// For how long its echo has been in doubt.
+    fn overdue_by(&self, place: usize, patience: Duration, limit: Duration, now: Instant) -> Duration {
         let (peer, since) = (&self.peers[place], self.excused_at.max(self.rested_at));
-        place != self.me
-            && peer.lag(since, now) > peer.allowance().unwrap_or(Duration::MAX).min(self.echo_limit())
+        let lag = if place == self.me { Duration::ZERO } else { peer.lag(since, now) };
+        lag.saturating_sub(peer.round_trip.map_or(limit, |it| limit.min(it + patience)))
     }
 
     /// Its word is stale, and it casts no votes.
@@ -330,7 +352,8 @@ impl Lookout {
         let first = &self.peers[0];
         let is_willing = first.beat.leads_from <= self.term + 1;
         let is_there = first.echoed.is_some_and(|(_, came_at)| now - came_at < REST_AFTER);
-        if !is_willing || !is_there || self.is_late(0, now) || self.is_opposed(0, now) {
+        let is_late = self.peers[self.me].beat.objections & 1 == 1;
+        if !is_willing || !is_there || is_late || self.is_opposed(0, now) {
             self.sound_since = now;
         } else if now - self.sound_since > 2 * LONGEST_PROBATION {
             self.probation = NEWCOMERS_PROBATION;

@@ -21,7 +21,7 @@ use crate::{
     lock,
     poll::{
         ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, MemberState, PING_INTERVAL, REQUEST_LIFETIME,
-        ROUND_INTERVAL, UNPROMPTED, question,
+        ROUND_INTERVAL, UNPROMPTED, members_time, question,
     },
     wire::Response,
 };
@@ -206,7 +206,8 @@ impl Relay {
                 let Some(question) = lock(&self.board).open_round() else { continue };
                 let _ = self.questions.send(question);
                 metrics::counter!("bulletin_poll_rounds_total").increment(1);
-                sleep(ROUND_INTERVAL).await;
+                let members = lock(&self.board).members.len();
+                sleep(ROUND_INTERVAL.max(members_time(members))).await;
             }
         };
         let late_answers = async {

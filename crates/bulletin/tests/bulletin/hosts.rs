@@ -303,10 +303,6 @@ impl Admission for KnowsLocalhost {
     fn knows(&self, address: IpAddr) -> bool {
         address == Ipv4Addr::LOCALHOST
     }
-
-    fn urgent(&self) -> bool {
-        false
-    }
 }
 
 /// The crowd is in the replica's own subnet, and calls both before and after it.

@@ -39,10 +39,6 @@ impl Admission for Hook {
         let state = Arc::clone(&self.state.borrow());
         replica::admit(&state, entry)
     }
-
-    fn urgent(&self) -> bool {
-        false
-    }
 }
 
 fn fresh(account: &Secret, amount: Amount) -> Request {

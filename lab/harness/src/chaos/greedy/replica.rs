@@ -52,8 +52,8 @@ impl Admission for Stuffing {
         })
     }
 
-    fn urgent(&self) -> bool {
-        true
+    fn deadline_ms(&self) -> Option<u64> {
+        Some(0)
     }
 }
 
