@@ -1,9 +1,9 @@
 //! How a reader proves that it has everything that was final at a given moment.
 //!
-//! Heads cannot prove that, since a block is final before most replicas hold its certificate. Votes can. A final block
-//! has the votes of `n − f` replicas, and any `n − f` replicas include an honest one of those. So once `n − f` have
-//! said, after that moment, that they have voted for nothing above the reader's height, the reader lacks nothing. No
-//! clock enters this, and a liar that names a great height only loses its own say.
+//! Heads cannot prove that, since a block is final before most replicas hold its certificate. Votes can. `n − f`
+//! replicas have voted to finalize a final block or a later one, and any `n − f` replicas include an honest one of those. So once
+//! `n − f` have said, after that moment, that they have cast no such vote above the reader's height, the reader lacks nothing.
+//! No clock enters this, and a liar that names a great height only loses its own say.
 
 use std::{io, num::NonZero};
 
@@ -29,8 +29,8 @@ impl<'a> Voter<'a> {
         Self { cluster, replica, connection: None }
     }
 
-    /// The greatest height that the replica had voted for, at some moment after this call began. `None` if it has not
-    /// voted since it started: it cannot then speak for its earlier runs. Cancel-safe.
+    /// A height above which the replica had helped to make no block final, at some moment after this call began. `None` if it
+    /// has approved no block since it started: it cannot then speak for its earlier runs. Cancel-safe.
     pub async fn highest_vote(&mut self) -> io::Result<Option<NonZero<u64>>> {
         let mut connection = match self.connection.take() {
             Some(open) => open,
