@@ -65,7 +65,7 @@ fn row(name: &str, layout: Layout, before: impl Fn(&mut World), fault: impl Asyn
             let rate =
                 |place: usize| (after.2[place] - bytes[place]) as u128 / (elapsed() - since).as_millis();
             println!(
-                "{name:34} median {:4} p99 {:4} longest {:4} gap {:4} syncs a block {:.1} kB/s {:4} and {:4} terms {:?}",
+                "{name:42} median {:4} p99 {:4} longest {:4} gap {:4} syncs a block {:.1} kB/s {:4} and {:4} terms {:?}",
                 share(50),
                 share(99),
                 share(100),
@@ -138,7 +138,13 @@ fn figures() {
         |world| lose_provider(world, 1),
         async |world| world.processor(3).steal(ms(400)),
     );
-    for longest_ms in [100, 300] {
+    for longest_ms in [100, 150, 300] {
+        row(&format!("stolen up to {longest_ms}, then the east is lost"), all, nothing, async |world| {
+            steal(world, longest_ms, 3).await;
+            burst(world);
+            lose_provider(world, 0);
+            steal(world, longest_ms, 1).await;
+        });
         row(&format!("stolen up to {longest_ms}"), all, nothing, async |world| {
             steal(world, longest_ms, 10).await
         });

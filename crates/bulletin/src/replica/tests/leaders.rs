@@ -54,6 +54,48 @@ fn a_dead_deaf_mute_or_slow_leader_is_replaced_by_the_next() {
 }
 
 #[test]
+fn a_leader_that_stays_a_little_late_is_replaced_too() {
+    play(0, PROVIDERS, async |world| {
+        world.fault(0, |it| it.delay = ms(60));
+        world.run(ms(2_000)).await;
+        assert_eq!(world.leaders(), [0, 1]);
+    });
+}
+
+/// As on a machine that shares its processors. That must not make a true loss take longer.
+#[test]
+fn a_leader_that_often_stops_for_a_tenth_of_a_second_keeps_its_place_until_it_is_lost() {
+    play(0, PROVIDERS, async |world| {
+        for _ in 0..8 {
+            world.processor(0).steal(ms(120));
+            world.run(ms(407)).await;
+        }
+        assert_eq!(world.terms(), [1]);
+        let since = elapsed();
+        lose_provider(world, 0);
+        world.run(ms(1_500)).await;
+        assert!(world.longest_gap(since) < ms(420), "{:?}", world.longest_gap(since));
+    });
+}
+
+#[test]
+fn blocks_keep_their_pace_only_until_every_entry_is_final() {
+    play(0, PROVIDERS, async |world| {
+        world.drain(ms(2_000)).await;
+        world.rate = 0;
+        let mut blocks_in_a_second = async |entries| {
+            world.run(ms(1_000)).await;
+            let (before, _) = world.tip();
+            (0..entries).for_each(|_| world.write(0, 250, PAID, 0..7));
+            world.run(ms(1_000)).await;
+            world.tip().0 - before
+        };
+        assert_eq!(blocks_in_a_second(0).await, 10);
+        assert!((14..=18).contains(&blocks_in_a_second(1).await));
+    });
+}
+
+#[test]
 fn a_flapping_leader_stays_out_and_returns_once_it_has_long_been_well() {
     play(0, Layout { replicas: 4, ..PROVIDERS }, async |world| {
         world.rate = 1;

@@ -196,7 +196,7 @@ impl World {
             };
             tokio::select! {
                 biased;
-                () = note_blocks(&node, &record) => {}
+                () = note_blocks(&node, &nodes, &record) => {}
                 () = note_entries(&node, finals, &record) => {}
                 Err(error) = ordering::take_part(runtime, disk, node.clone(), links, safe) => panic!("replica {place}: {error}"),
                 () = read_and_flush(&node, &nodes, &net) => {}
@@ -394,7 +394,8 @@ impl Writer {
 }
 
 /// No two replicas may ever serve different blocks at one height.
-async fn note_blocks(node: &Node, record: &Mutex<Record>) {
+/// Nor may more than `f` then tell a reader that the log ends before it.
+async fn note_blocks(node: &Node, nodes: &Nodes, record: &Mutex<Record>) {
     loop {
         if let Some(it) = node.log.certified() {
             let view = node.verifier.parse(it.certificate.as_ref().unwrap()).unwrap().view().get();
@@ -405,6 +406,9 @@ async fn note_blocks(node: &Node, record: &Mutex<Record>) {
                 .and_modify(|served| *served = it.height().max(*served))
                 .or_default();
             assert!(hash == it.hash, "the log has forked at height {}", it.height());
+            let named = Vec::from_iter(lock(nodes).iter().flatten().map(|(it, _)| *lock(&it.highest_vote)));
+            let deniers = named.iter().filter(|(height, speaks)| *speaks && *height < it.height());
+            assert!(deniers.count() <= node.cluster.max_faulty(), "{named:?} hide block {}", it.height());
         }
         node.log.reached(node.log.height() + 1).await;
     }
