@@ -1,5 +1,7 @@
 # Who leads the log: the `f + 1` nearest replicas, in rotation, proposing early
 
+**Replaced by [one standing leader](135-one-standing-leader.md).** That cures what made us turn it down here: slow disks by [one journal](136-one-journal-for-consensus.md), and censorship by [demands](137-proposals-name-their-entries.md#demands).
+
 ## The problem
 
 Across [four regions](27-real-machines.md), more than half of a withdrawal's wait passed before its block was final. The replicas led in

@@ -1,5 +1,7 @@
 # 70. A lost leader
 
+**[One standing leader](135-one-standing-leader.md) has since won.** The patches stay as the best that we built for rotating leaders, and no longer apply.
+
 **Nothing here is in yet, and 800 ms is still missed.** With 100 signers, bursts and the west lost, two patches took the wait from 1,343 to 1,055 ms in the one quiet pair of runs.
 "The wait" is the p99 in the worst 5 s. [Entry 69](69-a-queue-of-full-batches.md) has the problem.
 

@@ -1,5 +1,7 @@
 # 78. Lost peers and hopeless views
 
+**[One standing leader](135-one-standing-leader.md) has since won,** and has its own rule for a hopeless term. The patch stays as a losing design, and no longer applies.
+
 **The log no longer waits seconds on lost peers. Its usual gap at a provider's loss is no shorter, so 800 ms is still missed.** [Entry 70](70-a-lost-leader.md) has the problem.
 
 ## The long stops
