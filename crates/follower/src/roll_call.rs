@@ -191,7 +191,16 @@ impl RollCall {
         if !self.book.borrow().members.values().all(|line| line.has_answered(poll)) {
             askers.iter().for_each(|asker| asker.poll(poll, 1));
         }
-        let _ = timeout(ASK_EVERY.saturating_sub(age(poll)), self.is_wanted.notified()).await;
+        while age(poll) < ASK_EVERY {
+            // A start can take less than a second, and its alarm must not outlast it.
+            if !self.recent().starting.is_empty() {
+                askers[first].poll(now(), 1);
+            }
+            let pause = ASK_ALL_AFTER.min(ASK_EVERY.saturating_sub(age(poll)));
+            if timeout(pause, self.is_wanted.notified()).await.is_ok() {
+                break;
+            }
+        }
         let is_log_live = self.progress.is_live();
         self.book.send_modify(|book| book.count(poll, confirmed, is_log_live));
     }
