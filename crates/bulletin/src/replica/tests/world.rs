@@ -196,7 +196,7 @@ impl World {
             };
             tokio::select! {
                 biased;
-                () = note_blocks(&node, &nodes, &record) => {}
+                () = note_blocks(&node, &nodes, &net, &record) => {}
                 () = note_entries(&node, finals, &record) => {}
                 Err(error) = ordering::take_part(runtime, disk, node.clone(), links, safe) => panic!("replica {place}: {error}"),
                 () = read_and_flush(&node, &nodes, &net) => {}
@@ -394,8 +394,8 @@ impl Writer {
 }
 
 /// No two replicas may ever serve different blocks at one height.
-/// Nor may more than `f` then tell a reader that the log ends before it.
-async fn note_blocks(node: &Node, nodes: &Nodes, record: &Mutex<Record>) {
+/// Nor may more than `f` honest ones then tell a reader that the log ends before it.
+async fn note_blocks(node: &Node, nodes: &Nodes, net: &Mutex<Net>, record: &Mutex<Record>) {
     loop {
         if let Some(it) = node.log.certified() {
             let view = node.verifier.parse(it.certificate.as_ref().unwrap()).unwrap().view().get();
@@ -406,7 +406,9 @@ async fn note_blocks(node: &Node, nodes: &Nodes, record: &Mutex<Record>) {
                 .and_modify(|served| *served = it.height().max(*served))
                 .or_default();
             assert!(hash == it.hash, "the log has forked at height {}", it.height());
-            let named = Vec::from_iter(lock(nodes).iter().flatten().map(|(it, _)| *lock(&it.highest_vote)));
+            let mut honest = Vec::from_iter(lock(nodes).iter().flatten().map(|(it, _)| it.clone()));
+            honest.retain(|it| lock(net).ports[it.me.unwrap()].fault.lie.is_none());
+            let named = Vec::from_iter(honest.iter().map(|it| *lock(&it.highest_vote)));
             let deniers = named.iter().filter(|(height, speaks)| *speaks && *height < it.height());
             assert!(deniers.count() <= node.cluster.max_faulty(), "{named:?} hide block {}", it.height());
         }
