@@ -35,10 +35,11 @@ pub(crate) const MAX_MEMBERS: usize = 1024;
 /// Stands for the question of an answer that nobody has asked for.
 pub(crate) const UNPROMPTED: Hash = [0; 32];
 
-/// How long a block or a round of questions keeps this many members' answers to itself. So a replica takes about 2,000 of each
-/// kind in a second, however large the committee is.
-pub(crate) fn members_time(members: usize) -> Duration {
-    Duration::from_micros(500 * members as u64)
+/// The least time between blocks, and between rounds of questions, since every member answers each. A replica so takes about 2,000
+/// answers of each kind in a second, and on its link, at 140 bytes each, about a tenth of the log's budget.
+pub(crate) fn members_time(members: usize, budget_bytes_per_s: u32) -> Duration {
+    let each = Duration::from_micros(500).max(Duration::from_secs(1_400) / budget_bytes_per_s);
+    (each * members as u32).min(Duration::from_millis(100))
 }
 
 /// The start of a member's key. It only tells an asker which keys to try.

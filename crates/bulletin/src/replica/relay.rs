@@ -199,7 +199,7 @@ impl Relay {
         self.has_challenges.notify_one();
     }
 
-    pub async fn run(&self) -> Infallible {
+    pub async fn run(&self, budget_bytes_per_s: impl Fn() -> u32) -> Infallible {
         let rounds = async {
             loop {
                 self.has_challenges.notified().await;
@@ -207,7 +207,7 @@ impl Relay {
                 let _ = self.questions.send(question);
                 metrics::counter!("bulletin_poll_rounds_total").increment(1);
                 let members = lock(&self.board).members.len();
-                sleep(ROUND_INTERVAL.max(members_time(members))).await;
+                sleep(ROUND_INTERVAL.max(members_time(members, budget_bytes_per_s()))).await;
             }
         };
         let late_answers = async {
@@ -261,7 +261,7 @@ mod tests {
     fn running() -> Arc<Relay> {
         let relay = Arc::new(Relay::new());
         let own = Arc::clone(&relay);
-        tokio::spawn(async move { own.run().await });
+        tokio::spawn(async move { own.run(|| u32::MAX).await });
         relay
     }
 
