@@ -38,7 +38,7 @@ Snapshots are taken from a shared state on another thread, as before, so the fol
 ## What is left
 
 - Every snapshot still writes each page's changes, the pending transactions, young coins, and all held deposits.
-- Each settled block passes over the ordinary coins under frozen keys. Only a rewind or a lost quorum leaves any there.
+- Each settled block passes over the ordinary coins under frozen keys. A key retires only once it has none, so they come from a rewind or a late transaction.
 - A rewind passes over all free coins, and the alarm `deposits_stranded` over all held deposits when it is asked for.
 - A page of coins is shared by a node's snapshots until it changes. If it rots after every source has dropped it, the node must fetch a newer snapshot or replay.
 - A source drops a changed page three snapshots later. So under load a wiped node must fetch the pages that change, which come first, in about half a minute. It tries three snapshots, keeps what it has got, and then replays. That was not played at full size.

@@ -34,7 +34,7 @@ All that costs no time adds up to about a tenth.
 
 ## Key generation
 
-We changed nothing. With the standing leader it took 1.3 to 1.9 s on real machines ([entry 131](131-the-first-redesigns-at-full-size.md)). On one host 100 signers took 0.54 to 0.81 s, before that leader. Its three rounds of the log set that, and a member computes for 0.1 s.
+We changed nothing. With the standing leader it took 1.3 to 1.9 s on real machines ([entry 131](131-the-first-redesigns-at-full-size.md)). On one host 100 signers took 0.54 to 0.81 s, before that leader. Its three rounds of the log set that, and a member computes for 0.1 s. Two later runs took 1.56 and 2.17 s. In the slower one a tenth of the members had the block of dealings 0.6 to 1.0 s after the median, so it is the delivery of those 550 kB that varies.
 
 ## Bug 813 stays
 
