@@ -32,7 +32,18 @@ A settled block never changes, so a large one is encoded once, into pages, and d
 | after 200 withdrawals, and merges of 207,000 coins | 3,167,217 | 5.1 | 8.6 | 21 | 166 |
 | four in a sweep, each after about 53,000 coins | 3,109,490 to 2,952,050 | 4.8 to 5.0 | 2.3 to 2.7 | 14 to 18 | 114 to 145 |
 
-A coin now takes its 48 bytes in memory, and a start reads and hashes its page. Twenty million depositors restart in 1.55 s. **A signer's restart and peak with both at full size have not been measured.**
+Real processes ran once too, in that build and on four vCPUs of that host: `custody devnet up --signers 4 --replicas 1 --gateways 1 --coins 4000000 --depositors 20000000 --set block_interval_ms=250 --set snapshot_interval=1000`. The depositors were founders, and nobody withdrew.
+
+| A signer | |
+|---|---|
+| its peak, through the funding and the first 1.2 million coins of a sweep | 1,158 to 1,171 MiB |
+| from `kill -9` to `/readyz`, three times, less half a second that we waited | 3.3, 3.1 and 3.3 s |
+| a snapshot at rest wrote | 6.8 MB |
+| one in the sweep | 20.8 and 20.5 MB |
+| one in the funding, with some 200,000 coins of random amounts since the last | **52 to 131 MB** |
+| applying a block, at the mean | 1.2 ms |
+
+A coin now takes its 48 bytes in memory. A flood of deposits still rewrites most pages, since it touches them all. The peak is not comparable with the 1,787 MiB above, whose run had withdrawals and a storm.
 Snapshots are taken from a shared state on another thread, as before, so the follower waits for none.
 
 ## What is left

@@ -101,7 +101,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 102 | [Where bytes become trusted](102-where-bytes-become-trusted.md) | A stranger's snapshot is judged by bounded credentials, before its state is decoded. | Yes |
 | 103 | [Whose signatures a proof needs](103-whose-signatures-a-proof-needs.md) | A sheet needs a threshold of the committee that it names. | Yes |
 | 156 | [Rereading and serving history](156-rereading-and-serving-history.md) | A replica mends rot in place, from the last block back, and serves what it has pruned from its archive. | Yes |
-| 191 | [Coins in pages](191-coins-in-pages.md) | A snapshot of three million coins writes 8 MB, where it wrote 165. | Yes |
+| 191 | [Coins in pages](191-coins-in-pages.md) | With four million coins a snapshot writes 7 to 21 MB, where it wrote 165, and a signer restarts in 3.3 s. | Yes |
 
 ## Signers
 
