@@ -1,6 +1,6 @@
 # 135. One standing leader, and one rule for giving it up
 
-**Status: built, and not in the product.** [The patch](135-standing-leader.patch) has this entry's code, that of entries [136](136-one-journal-for-consensus.md) to [138](138-replicas-in-virtual-time.md), their tests and the manual's changes. [What is left](#what-is-left) is at the end.
+**Status: in the product,** with entries [136](136-one-journal-for-consensus.md) to [138](138-replicas-in-virtual-time.md). This entry has the first design and its figures. Since then [the pace](170-the-pace-of-the-log.md), [the patience](171-object-early-give-up-late.md), [reads](172-reads-wait-for-final-votes.md) and [a leader's share](175-a-leaders-share-and-quota.md) have changed. [What is left](#what-is-left) is up to date.
 
 ## The problem
 
@@ -97,24 +97,15 @@ With 5 signers on five shared cores, one run each gave waits of 980 with a slow 
 
 ## What is left
 
-Before it lands:
+Entries [175](175-a-leaders-share-and-quota.md) to [177](177-tests-of-the-logs-liars.md) have since dealt with a leader that meets only demands, bug 640 and the liars' tests. Entries [180](180-a-release-votes-only-under-its-rules.md) and [181](181-links-that-outlast-a-segment.md) have dealt with mixed releases and a segment's end.
 
-1. **A leader that meets only demands holds honest load to one replica's share:** an eighth of the budget, or 256 kB a second. All voters demand the same head of the queue. Slices by hash would give about twice as much, and shares that grow into the unspent budget would end a mere dawdler. Junk cannot be told from overload. Until then `ASSURED_PARTS` is too small by about four, and no alarm names the leader.
-2. **Patience.** Try 150 ms, or a longer memory of pauses, on real machines. Each ms more is a ms more at a true loss, which has 60 to spare in virtual time and none on real machines.
-3. **The pace on a full host.** Try 50 ms, the quorum's recent pause, and no empty blocks for a ceremony's distant deadline. None is measured.
-4. **Reads** wait for blocks that have only been proposed. A final block has n − f votes to *finalize*, so after its first approval a replica could name only those heights, which saves a hop. It changes a proof, and needs a second reader.
-5. **A release must not vote in a segment of earlier rules.** The two get no link, since the handshake's namespace differs, and the upgrade from rules 4 passes. But nothing forbids it, and this code does not read final blocks that only an old engine's files hold.
-6. Run the upgrades from rules 2 and 3, the rest of `operating`, chaos, rounds, the power cuts and the small benchmarks. Add the new messages to the fuzzer, and [the seeds and planted bugs](138-replicas-in-virtual-time.md) to CI.
-7. Measure the rows for grey faults and thin links with 25 signers, 50 staged losses, and syncs of 20 ms beside today's log.
-8. `a_restarted_replica_votes_again_although_only_a_liars_empty_blocks_become_final` and `across_regions_a_leader_that_shows_its_blocks_only_to_the_next…` pass, but their liar no longer leads. Stage them anew. Delete the patches of entries 70 and 78, and mark entry 15.
-9. The log's crate grows by 1,200 lines and 18 constants. "Term" already means the number of cuts.
-
-Not begun:
-
-- **A segment's end.** The links are torn down and dialled again. They must outlive the engine, with the segment's number on each message. Even then the next segment's first block takes one full round, since its namespace comes from the last.
-- **[Bug 640](bugs/640-a-voter-without-the-certificate.md),** which now covers up to 13 blocks. A head could carry the notarized chain *with its bodies*, so that a liar has nothing to withhold. A starting replica would give those to its engine before it votes.
-- **Leads that ask from blocks that are not final.**
-- A replica that waits for a block that nobody hands over should say so.
+1. **A lost leader leaves a gap of 550 to 630 ms, and over a second under a storm.** The target is 500. [The hops alone take 410](171-object-early-give-up-late.md#why-virtual-time-flatters-the-gap) beside the patience. The cuts in virtual time should also drop what is on its way.
+2. **100 signers on one host miss 900 ms,** in key generation. [The host is full](170-the-pace-of-the-log.md#what-is-not-the-logs), and most of that is not the log's.
+3. On real machines under a storm, gaps of 270 ms came every 5 s behind blocks of 70 to 180 kB. And a tenth of the signers got a ceremony's 800 kB 650 to 960 ms after the median. Neither is explained.
+4. A new term's second block waits until its first is notarized, which is a gap of 150 to 180 ms. The engine demands that.
+5. A reader that is being fed asks its own source only every 1.6 s whether it is live, so it can take that long to leave a limping one. The rows for grey faults hold even so. Writers need not leave: they send to all.
+6. **Leads that ask from blocks that are not final** have not been begun.
+7. "Term" also means the number of cuts.
 
 ## The rules for starts, with views in flight
 

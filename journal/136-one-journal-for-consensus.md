@@ -1,6 +1,6 @@
 # 136. One journal for consensus, and nobody waits for it
 
-**Status: built, and in [the patch of entry 135](135-one-standing-leader.md).**
+**Status: in the product,** with [entry 135](135-one-standing-leader.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 137. Proposals name their entries, and voters demand theirs
 
-**Status: built, and in [the patch of entry 135](135-one-standing-leader.md).**
+**Status: in the product,** with [entry 135](135-one-standing-leader.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 138. Real replicas in virtual time
 
-**Status: built, and in [the patch of entry 135](135-one-standing-leader.md).**
+**Status: in the product,** with [entry 135](135-one-standing-leader.md).
 
 ## The problem
 

@@ -61,14 +61,17 @@ Each numbered file records one decision: the problem, the options with their fig
 | 12 | [The log's engine](12-log-engine.md) | The log runs on `commonware` simplex, with a flat file for its history. | Yes |
 | 13 | [The log's clients](13-log-clients.md) | Writers, readers and returning replicas believe no single replica. | Partly; 57 replaced restarts |
 | 14 | [Flow control on the log](14-log-flow-control.md) | The log has a fixed budget of bytes, shared fairly among leaders, members and requests. A window that adapted lost, since anyone could steer it. | Yes |
-| 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation, and propose early. A standing leader was quicker, but lost to a censor. | Yes |
+| 15 | [Who leads the log](15-leading-the-log.md) | The `f + 1` replicas nearest to the writers lead in rotation, and propose early. A standing leader was quicker, but lost to a censor. | No; 135 replaced it |
 | 33 | [Free places](33-free-places.md) | Queues serve first the account with the fewest refusals since it last paid, because no foresight can tell which requests will pay. | Yes |
-| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. | Yes |
-| 78 | [Lost peers and hopeless views](78-lost-peers-and-hopeless-views.md) | A replica no longer waits on lost peers for a block. Heartbeats that end a hopeless view showed no gain, and are a patch. | Yes |
-| 135 | [One standing leader](135-one-standing-leader.md) | The leader owes echoes, blocks and demanded entries, and loses its term once f + 1 find it late. | A patch, with what is left |
-| 136 | [One journal for consensus](136-one-journal-for-consensus.md) | The engine waits for no sync, and what it sends does. A block costs 3 syncs, not 19. | In 135's patch |
-| 137 | [Proposals name their entries](137-proposals-name-their-entries.md) | Voters build blocks from their own queues, and demand what the leader leaves out. | In 135's patch |
-| 138 | [Replicas in virtual time](138-replicas-in-virtual-time.md) | Real replicas run on simulated links, disks and processors, and a seed replays exactly. | In 135's patch |
+| 70 | [A lost leader](70-a-lost-leader.md) | Heartbeats, stand-ins and a third turn reach about 1,050 ms, and are patches. | No; 135 replaced it |
+| 78 | [Lost peers and hopeless views](78-lost-peers-and-hopeless-views.md) | A replica no longer waits on lost peers for a block. Heartbeats that end a hopeless view showed no gain, and are a patch. | No; 135 replaced it |
+| 135 | [One standing leader](135-one-standing-leader.md) | The leader owes echoes, blocks and demanded entries, and loses its term once f + 1 find it late. | Yes |
+| 136 | [One journal for consensus](136-one-journal-for-consensus.md) | The engine waits for no sync, and what it sends does. A block costs 3 syncs, not 19. | Yes |
+| 137 | [Proposals name their entries](137-proposals-name-their-entries.md) | Voters build blocks from their own queues, and demand what the leader leaves out. | Yes |
+| 138 | [Replicas in virtual time](138-replicas-in-virtual-time.md) | Real replicas run on simulated links, disks and processors, and a seed replays exactly. | Yes |
+| 170 | [The pace of the log](170-the-pace-of-the-log.md) | Blocks and polls are as far apart as the members' answers need, and empty blocks come only for a deadline. | Yes |
+| 171 | [Object early, and give up late](171-object-early-give-up-late.md) | Objections travel during the second half of the patience, so twice as much costs 30 ms. | Yes |
+| 172 | [Reads wait for final votes](172-reads-wait-for-final-votes.md) | A replica names only heights that it was ready to finalize, which saves a read one round. | Yes; the proof has had no second reader |
 
 ## Confirmation and recovery
 
