@@ -189,6 +189,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 126 | [One record from six clocks](126-one-record-from-six-clocks.md) | Times cross machines by round trips, with a bound, and the checker demands proof of the payouts' order. | Yes |
 | 127 | [The stand-in at four million coins](127-the-stand-in-at-four-million-coins.md) | The funding pays in instalments, and the record is read without its repeats. The full size is not yet run. | Yes |
 | 166 | [A second reading of rules 5](166-a-second-reading-of-rules-5.md) | A model that wrote none of the changes found a wrong credit at the upgrade, and missed four bugs beside it. It names each test that became milder. | Yes |
+| 194 | [A second reading of admission](194-a-second-reading-of-admission.md) | It found no wrong answer, two tests without a successor, and tickets that can age for free. | Yes |
 | 165 | [An outside check of rules 5](165-an-outside-check-of-rules-5.md) | Real processes under load showed six bugs, two of them wrong credits. It ended before the last fixes and the sweep's new scheduling. | Yes |
 
 ## The project
