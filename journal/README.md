@@ -221,4 +221,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 180 | [A release votes only under its own rules](180-a-release-votes-only-under-its-rules.md) | Each upgrade raises the votes' epoch, and the new release reads the old engine's last blocks. | Yes |
 | 181 | [Links that outlast a segment](181-links-that-outlast-a-segment.md) | Each message names its segment, and a replica keeps those that come early. | Yes |
 | 182 | [Offers from the archive](182-offers-from-the-archive.md) | A later replica also offers the segments that it has pruned. | Yes |
+| 183 | [The log's suites under the standing leader](183-the-suites-under-the-new-log.md) | Each rare failure on real processes, and its cause. | Yes |
 | 177 | [Do the log's tests stage their faults?](177-tests-of-the-logs-liars.md) | Each fails without its guard, once four were staged anew. CI plays 200 seeds and 13 planted bugs. | Yes |

@@ -6,7 +6,7 @@ use bulletin::Hash;
 use federation::{Card, State};
 
 use crate::{
-    Error, Federation, Progress, Reader, Run, machine::apply, poller::Poller, progress::Shared,
+    Error, Federation, Progress, Reader, Run, apply::apply, poller::Poller, progress::Shared,
     snapshots::Snapshot,
 };
 

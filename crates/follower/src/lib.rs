@@ -13,6 +13,7 @@
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests may touch the disk"))]
 
 pub mod anchor;
+mod apply;
 mod archive;
 pub mod bound;
 pub mod census;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::{sync::watch, task::yield_now, time::sleep};
 
 use crate::{
-    Error, Federation, Reader, Run, held::Held, machine::apply, poller::Poller, progress::Shared,
+    Error, Federation, Reader, Run, apply::apply, held::Held, poller::Poller, progress::Shared,
     reader::Manner, sight::Sight, snapshots::Snapshot,
 };
 

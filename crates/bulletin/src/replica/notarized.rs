@@ -5,7 +5,6 @@
 //! liar nothing to withhold. A starting engine gets them before anything else, and goes on from the last.
 
 use std::{
-    collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -30,8 +29,6 @@ use crate::{
 const MAX_BLOCKS: usize = 64;
 
 pub(super) type Notarized = (Notarization, Arc<Body>);
-/// By view.
-pub(super) type Notarizations = BTreeMap<u64, Notarized>;
 
 /// The view that was asked about, and the hashes of the blocks in the answer.
 struct Answer(u64, Vec<Hash>);

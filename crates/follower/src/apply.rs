@@ -1,0 +1,31 @@
+//! Applying one block to a state.
+
+use std::sync::Arc;
+
+use bulletin::Block;
+use federation::Entry;
+
+use crate::{Error, Federation, Update, snapshots::Snapshot};
+
+pub(crate) fn apply(
+    federation: &Federation,
+    tip: &mut Snapshot,
+    block: &Block,
+    entries: &[Entry],
+) -> Result<Update, Error> {
+    if entries.len() < block.entries.len() {
+        metrics::counter!("follower_junk_entries_total")
+            .increment((block.entries.len() - entries.len()) as u64);
+    }
+    let events = federation.apply(Arc::make_mut(&mut tip.state), block, entries)?;
+    assert_eq!(tip.state.position().0, block.height, "the reader skips no block");
+    tip.hash = block.hash;
+    Ok(Update {
+        state: Arc::clone(&tip.state),
+        hash: block.hash,
+        events,
+        caught_up: false,
+        synced: None,
+        confirmed: false,
+    })
+}
