@@ -56,3 +56,11 @@ To reach 500, patience would have to be 90 ms again. We keep 160: a false verdic
 ## Votes are at their distance
 
 Without the east, the delays alone make a block final after 265 ms in the west, 305 in Asia, 315 in Europe and 335 in the south. On 122 machines [the middle replica and the last](131-tables/both-patient-east.md) took 319 and 352, and on one host 312 and 342. No other leader is nearer: Europe would need 315 for itself. So nothing was changed for that. A later run on real machines took 345 ms to the coordinator's replica, but some of its delays were wrong.
+
+## A second reading of entries 175 to 177
+
+A model that wrote none of them read `censorship.rs`, `quota.rs`, `notarized.rs` and the changed tests in `floods.rs`, `liars.rs` and `hosts.rs`, and found no fault. It did not read `lost_votes.rs` or the witnesses' side.
+
+- The engine does report a certification before it sends the vote to finalize, on which the fix of bug 640 rests.
+- `floods.rs` has the bounds that it had with rotating leaders. The reader's test on slow disks is milder only where both of its conditions hold at once.
+- Demands and quotas allow for [the slowest pace](170-the-pace-of-the-log.md), at which a deadline can put 200 ms between two blocks. At one site that leaves only 100 ms of a view's timeout.
