@@ -223,3 +223,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 182 | [Offers from the archive](182-offers-from-the-archive.md) | A later replica also offers the segments that it has pruned. | Yes |
 | 183 | [The log's suites under the standing leader](183-the-suites-under-the-new-log.md) | Each rare failure on real processes, and its cause. | Yes |
 | 177 | [Do the log's tests stage their faults?](177-tests-of-the-logs-liars.md) | Each fails without its guard, once four were staged anew. CI plays 200 seeds and 13 planted bugs. | Yes |
+| 195 | [One line at the gateway](195-one-line-at-the-gateway.md) | The oldest ticket goes first, a served account steps back, and places follow the turns. | Yes; not finished |
+| 196 | [Half of the blocks for a handover](196-half-of-the-blocks.md) | Payouts leave a sweep half of each block, and busy accounts leave others an eighth. | Yes |
+| 197 | [Reads apart from requests](197-reads-apart.md) | Streams share their pages, and a quote waits for no list. | Yes |
+| 198 | [Prices and deadlines](198-prices-and-deadlines.md) | Three designs against a crowd, and a second reading of turns. | Not built |
