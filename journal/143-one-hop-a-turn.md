@@ -1,6 +1,6 @@
 # 143. One hop a turn
 
-**Built, measured, and not yet on main.** It is [143-one-hop-a-turn.patch](143-one-hop-a-turn.patch), for the code of `bf18c934`. [What is left](#what-is-left) comes last.
+**It is on main since `270c3abc`, and this entry describes that commit.** Entries [185](185-a-list-for-each-loss.md) and [188](188-closing-and-racing.md) have since changed who is early, and when a batch closes. [What is left](#what-is-left) comes last.
 
 On real machines it cuts a turn from 177 ms to 74, and from 201 to 115 after a provider's loss. **That still misses both targets for the rate,** which need 70, and more room above 2,000 a second.
 
@@ -121,22 +121,12 @@ The build was an earlier state of the patch: it was given the early members by n
 
 ## What is left
 
-The patch as it stands passes all 232 duty tests and the state machine's, whose recording it renews. An earlier state passed clippy, and played a quarter of most of the simulator's seeds. Four failed: three by the stock of nonces, and one by the checker's own fault, which is mended. Then 300 seeds of thin links passed.
-The two other patches apply on top, and were compiled only on that earlier state.
+At `270c3abc` the simulator played all 5,314 seeds of CI's profiles and sieges, and caught all 49 planted bugs. Two seeds failed, by [a sponsor's child](bugs/901-a-sponsors-child-kept-an-undone-parent-unmined.md) and by its judge. The outside checker had [a fault of its own](bugs/850-the-checker-took-parts-for-turns.md).
+Eight of the nine liars' tests passed. With 21 silent dealers the ceremony took 30.6 s of the 30 allowed, on a host with a load of 300. On five cores it aborted before any member had a share, so no signing was involved, and the escrows' checks are the likely cause.
 
-Before it lands:
+Since then, [C is a parameter](186-payouts-that-share-a-turn.md), [large withdrawals leave time to small ones](187-a-rest-after-parts.md), and the API shows the early members. The two patches of this entry apply only to that commit. These are open:
 
-1. Run the liars' tests, the tests on real processes, the planted bugs, the upgrades and all of the simulator. None but parts of the last has run with the patch.
-2. Run the outside checker. Its parser and `conformance/batches.py` are changed, and have not run. `turns.rs` and `remoteness.rs` have no tests of the state machine's own.
-3. Measure one host: the default case, 100 signers with 17 sessions a payout, five flooding members, and nodes that take 0.5 s. Spares raise a flooder's allowance for a small payout from 14 to 30.
-4. See real processes name their early members, and add that set to the API, the changelog and the published figures. `Pong` has grown, so signers of rules 4 and 5 drop their links during the upgrade.
-5. Have someone else check two replaced tests. `a_payout_is_not_signed_before_the_ledger_node_has_the_one_before` is now two, on held answers. `members_at_a_quarter_of_the_speed…` counts what was asked against the inputs, since proofs of the key were still under way when it began to count.
-
-To reach the targets:
-
-6. Find why only half was paid in the 5 s of the loss.
-7. **Several lists of early members,** fixed before the key is made, of which the log names one for each payout. Entry 167 argues that this costs the proof only a small factor. A turn would be 55 ms and not 75 without the east, and 35 without Asia or the south.
-8. Try the further near teams on real machines, and a team without the slowest of the lead's own site. Try 24 unsigned payouts, which needs the two minutes counted again.
-9. C as a parameter. Its trial submits the parts of a withdrawal one by one.
-10. Large withdrawals still hold up small ones. Their coins must be merged before they are accepted.
-11. A committee of only newcomers goes by its list, until its next handover. Two providers within 10 ms of each other count as one site.
+1. **The targets for the rate.** [Racing teams](188-closing-and-racing.md#racing-teams) are a patch, with a better rule for closing and distances that age.
+2. A burst at the moment of a loss takes up to 573 ms, against 450.
+3. Signing has more lines and timers than under rules 4.
+4. A committee of only newcomers goes by its list until its next handover, and so does a key of rules 4. Two providers within 10 ms of each other count as one site.

@@ -116,7 +116,11 @@ Each numbered file records one decision: the problem, the options with their fig
 | 21 | [Nonces and priorities](21-nonces-and-priorities.md) | A sweep's threads yield to a payout at once. Its nonces were made ahead, until bug 44. | Partly; bug 44 and 64 changed it |
 | 49 | [Signing in turn](49-signing-in-turn.md) | A member signs a payout once its own node has the one before, every member submits each at once, and an unspent input shows what must be sent again. | Yes |
 | 142 | [Slow Bitcoin nodes, and long queues](142-slow-bitcoin-nodes-and-long-queues.md) | A call that has timed out keeps its seat, a busy node is asked again at once, and a queue calls up no stand-by. | Yes |
-| 143 | [One hop a turn](143-one-hop-a-turn.md) | Far members sign early, near ones hold their answers, and batches close by measured turns. A turn takes 74 ms for 177. | A patch, yet to land |
+| 143 | [One hop a turn](143-one-hop-a-turn.md) | Far members sign early, near ones hold their answers, and batches close by measured turns. A turn takes 74 ms for 177. | Yes |
+| 185 | [A list of early members for each loss](185-a-list-for-each-loss.md) | A key has up to 17 lists, and the log names one for each payout. | Yes |
+| 186 | [Payouts that share a turn](186-payouts-that-share-a-turn.md) | Custodians can trade order among liars for twice the rate. | Yes, off by default |
+| 187 | [A rest after parts](187-a-rest-after-parts.md) | Large withdrawals get a third of the signers' time while small ones wait. | Yes |
+| 188 | [Closing batches, and racing teams](188-closing-and-racing.md) | A batch closes by its list's round trip. Teams that leave a few out gain a seventh of the rate. | The teams are a patch |
 | 149 | [One rule for the sweep's threads](149-one-rule-for-the-sweep.md) | They stop for a payout only as far as they have waited for processors. That halves a sweep on real machines, and costs a hundred signers on one host. | Yes |
 | 150 | [Slow members in a sweep](150-slow-members-in-a-sweep.md) | A member that is late is the last choice for n times its delay, and the next nonces are ordered ahead. | Yes |
 | 151 | [Where a signer's time goes](151-where-a-signers-time-goes.md) | Three fifths go on following the log, and key generation waits for the log too. Neither was cut. | Yes |

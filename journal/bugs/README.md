@@ -388,3 +388,4 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 900 | [A block that half of the replicas had missed held up reads](900-a-half-voted-block-held-up-reads.md) | fixed | |
 | 901 | [After a deep reorganisation, a sponsor's own child kept a sweep unmined](901-a-sponsors-child-kept-an-undone-parent-unmined.md) | fixed | The child's fee is lost. |
 | 840 | [Two releases voted in one segment](840-two-releases-voted-in-one-segment.md) | fixed before any release | An outside verifier must learn the epoch. |
+| 850 | [The outside checker took a part's timing for a turn's](850-the-checker-took-parts-for-turns.md) | fixed, in the checker | |
