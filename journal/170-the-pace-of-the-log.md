@@ -16,23 +16,32 @@ An entry that is already proposed still counts as a cause, since across regions 
 
 ## Measured
 
-All ran on 32 quiet vCPUs, kept every promise and refused nothing. The old code is `fa04af96`, which also has the old signing. Times are ms, and each figure is one run.
+All ran on 32 vCPUs with `--timings`, kept every promise and refused nothing. The old code is `fa04af96`, which also has the old signing, so **these figures do not part the log from signing.** Times are ms, and each figure is one run. The first of each row had an earlier state of the other changes of that day. † marks a run that other tenants disturbed.
 
-| `--signers 100 --burst 1000`, the east lost | The wait | Median | Acknowledged, p99 | Read | The nodes' CPU, s | The host's |
-|---|---|---|---|---|---|---|
-| rotating leaders | 1,485 | 744 | 1,138 | 414 | 838 | 1,253; 1,154 |
-| 25 ms | | | | | | 1,710 |
-| **50 ms, this rule** | **1,739** | 741 | 939 | 393 | 1,099 | 1,527; 1,484; 1,434 |
-| 100 ms | 1,298 | 636 | 880 | 396 | 954 | 1,229; 1,282 |
+| `--network providers --ledger-nodes own --signers 100 --burst 1000`, the east lost | The wait | Median | p99 after the first 5 s | Read | The nodes' CPU, s |
+|---|---|---|---|---|---|
+| rotating leaders | 1,485; 1,452; 1,513† | 744; 736; 934 | 1,455; 1,424; 1,497 | 414; 403; 399 | 838; 804; 928 |
+| **50 ms, this rule** | **1,739; 1,808; 2,687†** | 741; 652; 647 | 958; 1,280; 1,009 | 393; 405; 408 | 1,099; 1,070; 1,056 |
+| the same, the west lost | 2,051 | 674 | 989 | 310 | 1,118 |
+| 100 ms | 1,298; 1,476 | 636; 621 | 812; 926 | 396; 381 | 954; 961 |
 
-**So on a full host the wait is still worse than with rotating leaders, and far from its target of 900.** The worst 5 s are the first, with key generation and a burst. Around the loss the p99 was 958, against 1,455. In the run at 100 ms the leader was deposed in key generation, so it lost none later.
+In an earlier series the whole host used 1,710 s at 25 ms, 1,527 and 1,484 at 50, 1,229 at 100, and 1,253 with rotating leaders.
 
-| No options: 64 signers at one site | The wait | Median | Sweep, s | The host's CPU, s |
+**So on a full host the wait is still worse than with rotating leaders, and twice its target of 900.** The worst 5 s are the first, with key generation and two bursts. There **the starved leader was deposed in four of these six runs,** two of them those at 100 ms, which thus lost no leader with the east.
+
+**A millisecond for each member looks better here by every figure.** It is not the rule, since it would give the default case 64 ms, beside a batch of 85. It should be tried across regions alone, and on real machines first.
+
+| No options: 64 signers at one site | The wait | Median | Sweep, s | The nodes' CPU, s |
 |---|---|---|---|---|
-| rotating leaders | 151 | 83 | 3.7 | 460; 477 |
-| this rule, which gives 32 ms | 144 | 74 | 3.2 | 413; 398 |
+| rotating leaders | 151† | 83 | 3.7 | 412 |
+| this rule, which gives 32 ms | **144; 146; 162** | 74; 67; 70 | 3.2; 3.1; 3.1 | 345; 350; 361 |
 
-Other tenants disturbed that run of the old code, which has waited 124 to 138 on other days.
+The old code has waited 124 to 138 on other days, without `--timings`. One disturbed run does not show that the new one is no worse.
+
+| Each sync of a replica takes 20 ms more; 16 signers at five providers | The wait | Median | Read | Longest gap |
+|---|---|---|---|---|
+| rotating leaders | 1,135 | 861 | 178 | 322 |
+| this log | 767 | 492 | 253 | 83 |
 
 | `--signers 25`; the target is 1,000 | The wait |
 |---|---|

@@ -31,14 +31,14 @@ In virtual time, with seven replicas at five providers and one seed:
 
 In 50 staged losses of the east during a burst, each on its own seed, the longest gap was 337 to 395 ms and the p99 607 to 621. The targets are 500 and 650.
 
-| Real processes, one run each | Leaders lost without a fault | Gap at the loss |
+| Real processes, one run unless it says otherwise | Leaders lost without a fault | Gap at the loss |
 |---|---|---|
 | 122 machines, the hard case | 0 | **632** |
 | the same under a storm, at 2,000 a second more | 0 | **1,033** |
-| 100 signers on one host | 0, and 1 in key generation | **548** |
+| 100 signers on one full host, six runs | **1 in four of them,** as key generation ended | **548, 530, 602** |
 | 25 signers, a slow, deaf or flapping leader | 0 | 374, 365, 350 |
 
-**So the false verdicts have nearly gone, and the gap still misses 500 ms.** In the run under a storm two replicas gave up 80 to 180 ms after the others, as hopeless.
+**So the false verdicts have gone on real machines, but not on a full host, and the gap still misses 500 ms.** In the run under a storm two replicas gave up 80 to 180 ms after the others, as hopeless.
 
 ## Why virtual time flatters the gap
 

@@ -27,4 +27,4 @@ A replica's answer means to a reader what it did, so no client changes. It is al
 
 The replicas in virtual time now assert, whenever one serves a block, that at most f honest ones name a lower height. That runs through every fault, power cut and old disk of those tests. Naming one less fails it at once. Its first form counted liars too, who vote outside their own engine, and was wrong.
 
-With 100 signers on one host, the median read took 393 and 396 ms, and 414 with rotating leaders. That includes [the slower pace](170-the-pace-of-the-log.md). We did not time this change alone.
+With 100 signers on one host, the median read took 393 to 408 ms in three runs, and 399 to 414 with rotating leaders. That includes [the slower pace](170-the-pace-of-the-log.md). We did not time this change alone.
