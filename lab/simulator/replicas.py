@@ -65,7 +65,7 @@ BUGS = [
         "one objection gives a term up",
         ".filter(objects).count() >",
         "SOUND usize::from(!BUG) *",
-        "saboteurs_and_a_hiccup",
+        "one_voters_hiccup",
         "left == right",
     ),
     Bug(
@@ -77,8 +77,8 @@ BUGS = [
     ),
     Bug("quotas are not judged", "|| self.has_missed_its_quota", "SOUND && !BUG", "serves_only_demands", "liars at"),
     Bug("a friend's entries pay the quota", "if due > self.last_due", "SOUND && !BUG", "friends_junk", "beside Control"),
-    Bug("an overload is no excuse", "if pool.is_overloaded", "SOUND && !BUG", "nor_overload_depose", "left == right"),
-    Bug("a quota covers demands", "self.demander.open()", "SOUND.filter(|_| !BUG)", "misses_only_the_leader", "000"),
+    Bug("an overload is no excuse", "if pool.is_overloaded", "SOUND && !BUG", "nor_overload_depose", "left == right|given_up"),
+    Bug("a quota covers our demands", "self.demander.open()", "SOUND.filter(|_| !BUG)", "misses_only_the_leader", "000"),
     Bug("stray entries are free", "let is_overdrawn =", "SOUND !BUG &&", "what_no_honest_replica", "Stuffs"),
     Bug("a leader overdraws its share", "(self.is_vouched_for(entry) ||", "SOUND BUG ||", "what_no_honest_replica", "None"),
 ]

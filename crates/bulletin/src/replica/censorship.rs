@@ -5,6 +5,7 @@ use std::{collections::HashSet, time::Duration};
 use tokio::time::Instant;
 
 use super::{
+    budget::cost,
     consensus::Consensus,
     demands::Demander,
     inventory::SMALL_BYTES,
@@ -25,6 +26,8 @@ pub(super) struct Watch<'a> {
     term: u64,
     quota: Option<Quota>,
     has_missed_its_quota: bool,
+    /// What the leader has withheld from our queues, and may be saving up for demands.
+    saved_bytes: usize,
     /// One entry at a time is timed, from when it came.
     timed: Option<(Hash, Instant)>,
 }
@@ -32,7 +35,16 @@ pub(super) struct Watch<'a> {
 impl<'a> Watch<'a> {
     pub fn new(consensus: &'a Consensus) -> Self {
         let (demander, untold) = (Demander::new(&consensus.node.cluster, consensus.now()), Vec::new());
-        Self { consensus, demander, untold, term: 0, quota: None, has_missed_its_quota: false, timed: None }
+        Self {
+            consensus,
+            demander,
+            untold,
+            term: 0,
+            quota: None,
+            has_missed_its_quota: false,
+            saved_bytes: 0,
+            timed: None,
+        }
     }
 
     pub fn heard(&mut self, place: usize, news: &News) {
@@ -53,7 +65,9 @@ impl<'a> Watch<'a> {
         }
         let leader = leader_of(term, node.cluster.max_faulty());
         let is_overdrawn = lock(demands).is_overdrawn(leader, self.consensus.now());
-        (self.demander.owed_from(&lock(&node.pool)), is_overdrawn || self.has_missed_its_quota)
+        let is_unfair = is_overdrawn || self.has_missed_its_quota;
+        // Beside f liars, a leader's own objection would depose it.
+        (self.demander.owed_from(&lock(&node.pool)), is_unfair && leader != self.consensus.me)
     }
 
     /// What the next beats take along. The application can go without a block for `rest`.
@@ -100,9 +114,15 @@ impl<'a> Watch<'a> {
 
         if is_abreast && self.quota.as_ref().is_none_or(|it| it.ends_at <= now) {
             // What has missed only the leader must have time to be demanded, and has its own limit from then on.
-            let (mut proposed, period) = (proposed(consensus), limit.max(2 * patience));
-            proposed.extend(self.demander.open());
-            self.has_missed_its_quota = self.quota.take().is_some_and(|it| !it.was_met(&pool, &proposed));
+            let (proposed, period) = (proposed(consensus), limit.max(2 * patience));
+            let mut open: HashSet<_> = self.demander.open().collect();
+            let (withheld, demanded) =
+                self.quota.take().map_or((0, usize::MAX), |it| it.close(&pool, &proposed, &open));
+            let unexplained = (self.saved_bytes + withheld).saturating_sub(demanded);
+            open.extend(demands.hashes());
+            let open = open.iter().filter_map(|hash| demands.get(hash).or(pool.get(hash)));
+            self.saved_bytes = unexplained.min(open.map(cost).sum());
+            self.has_missed_its_quota = withheld > demanded && unexplained > self.saved_bytes;
             let is_common = |hash: &Hash| inventory.is_common(hash);
             self.quota = Some(Quota::new(&node.cluster, &mut pool, proposed, is_common, (now, period)));
         }

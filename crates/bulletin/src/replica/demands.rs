@@ -239,6 +239,10 @@ impl Demands {
         self.inboxes.iter().find_map(|inbox| Some(&inbox.demands.get(hash)?.append))
     }
 
+    pub fn hashes(&self) -> impl Iterator<Item = Hash> {
+        self.inboxes.iter().flat_map(|inbox| inbox.demands.keys().copied())
+    }
+
     /// Those that the leader should order now, the first to be due first.
     pub fn due(&mut self, pool: &Pool, proposed: &HashSet<Hash>, now: Instant) -> Vec<(Hash, Tagged)> {
         self.forget_the_met(pool);

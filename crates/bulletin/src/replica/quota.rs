@@ -29,6 +29,8 @@ pub(super) struct Quota {
     control: Debt,
     /// Later control entries pay nothing, or the leader could serve only its friends.
     last_due: usize,
+    /// Those too take room from requests.
+    control_bytes: usize,
     bulk: Debt,
     /// What has paid already, in this period or before.
     counted: HashSet<Hash>,
@@ -61,13 +63,26 @@ impl Quota {
             debt.entries.push(append.entry_hash());
             debt.bytes += cost(&append);
         }
-        let (ends_at, counted) = (now + period, proposed);
-        Self { ends_at, budget_bytes, control, last_due, bulk, counted, demanded_bytes: 0, foreign_bytes: 0 }
+        // Those that we lack pay once they are final.
+        let counted = proposed.into_iter().filter(|hash| pool.get(hash).is_some()).collect();
+        let ends_at = now + period;
+        Self {
+            ends_at,
+            budget_bytes,
+            control,
+            last_due,
+            control_bytes: 0,
+            bulk,
+            counted,
+            demanded_bytes: 0,
+            foreign_bytes: 0,
+        }
     }
 
     /// Takes a final entry that some honest replica has admitted, or that was demanded.
     pub fn settle(&mut self, &Settled { hash, cost, turn }: &Settled, is_demanded: bool) {
         if self.counted.insert(hash) {
+            self.control_bytes += if matches!(turn, Some(Turn::Control { .. })) { cost } else { 0 };
             match turn {
                 Some(Turn::Control { due }) if due > self.last_due => {}
                 Some(Turn::Control { .. }) => self.control.paid_bytes += cost,
@@ -78,7 +93,13 @@ impl Quota {
         }
     }
 
-    pub fn was_met(mut self, pool: &Pool, proposed: &HashSet<Hash>) -> bool {
+    /// How much of the budget the leader has withheld from our queues, and how much of it others' demands have taken.
+    pub fn close(
+        mut self,
+        pool: &Pool,
+        proposed: &HashSet<Hash>,
+        demanded: &HashSet<Hash>,
+    ) -> (usize, usize) {
         for &hash in proposed {
             if let Some(append) = pool.get(&hash) {
                 self.settle(&Settled { hash, cost: cost(append), turn: pool.turn(&hash) }, false);
@@ -86,10 +107,12 @@ impl Quota {
         }
         // Each replica draws its own lots for the room in a full queue, so the leader then has other requests than we have.
         self.bulk.paid_bytes += if pool.is_overloaded { self.foreign_bytes } else { 0 };
-        let left_bytes = self.budget_bytes.saturating_sub(self.demanded_bytes);
-        [&self.control, &self.bulk].into_iter().all(|Debt { entries, bytes, paid_bytes }| {
-            paid_bytes * self.budget_bytes >= bytes * left_bytes
-                || entries.iter().all(|hash| pool.get(hash).is_none() || proposed.contains(hash))
-        })
+        // Statements that have come since the period began may take half.
+        self.bulk.paid_bytes +=
+            (self.control_bytes.min(self.budget_bytes / 2) * 2 / 3).saturating_sub(self.control.bytes);
+        let is_open = |hash| pool.get(hash).is_some() && !proposed.contains(hash) && !demanded.contains(hash);
+        let open = [&self.control, &self.bulk].into_iter().filter(|it| it.entries.iter().any(is_open));
+        let withheld = open.map(|it| self.budget_bytes * it.bytes.saturating_sub(it.paid_bytes) / it.bytes);
+        (withheld.max().unwrap_or(0), self.demanded_bytes)
     }
 }

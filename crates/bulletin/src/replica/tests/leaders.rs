@@ -237,6 +237,7 @@ fn neither_outsiders_nor_overload_depose_an_honest_leader() {
         burst(world);
         world.run(ms(6_000)).await;
         assert_eq!(world.terms(), [1]);
+        assert!(!world.has_anyone_given_up());
     });
 }
 

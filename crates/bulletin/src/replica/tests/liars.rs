@@ -116,6 +116,7 @@ fn no_flood_deposes_an_honest_leader() {
             sabotage(world);
             ceremony(world);
             flood(world, 5, bytes, class, to).await;
+            assert!(!world.has_anyone_given_up(), "{class:?} of {bytes} bytes, to {to:?}");
             assert_eq!(world.terms(), [1], "{class:?} of {bytes} bytes, to {to:?}");
         });
     }
@@ -133,6 +134,32 @@ fn an_entry_that_misses_only_the_leader_deposes_nobody() {
                 world.run(ms(70 * round)).await;
             }
             assert_eq!(world.terms(), [1], "{preset:?}, {bytes} bytes");
+        });
+    }
+}
+
+/// The leader saves up for it for over a period, and has little left for the load.
+#[test]
+fn a_large_demand_on_the_thinnest_budget_deposes_nobody() {
+    play(0, Layout { budget_bytes_per_s: 93_000, ..PROVIDERS }, async |world| {
+        world.rate = 0;
+        world.write(3, MAX_ENTRY_BYTES, Class::Control, [3]);
+        world.run(ms(10_000)).await;
+        flood(world, 6, 1_500, PAID, &[0, 1, 2, 3, 4, 5, 6]).await;
+        assert_eq!((world.unwitnessed(), world.terms()), (0, vec![1]));
+    });
+}
+
+#[test]
+fn a_ceremony_that_begins_in_an_overload_deposes_nobody() {
+    for phase in 0..3 {
+        play(0, THIN, async |world| {
+            sabotage(world);
+            world.run(ms(300 * phase)).await;
+            flood(world, 1, 1_500, PAID, &[0, 1, 2, 3, 4, 5, 6]).await;
+            ceremony(world);
+            world.run(ms(2_500)).await;
+            assert!(!world.has_anyone_given_up(), "phase {phase}");
         });
     }
 }

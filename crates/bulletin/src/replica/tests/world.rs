@@ -323,6 +323,15 @@ impl World {
         terms
     }
 
+    /// A term that has no final block yet is not among [`Self::terms`].
+    pub fn has_anyone_given_up(&self) -> bool {
+        lock(&self.net)
+            .ports
+            .iter()
+            .flat_map(|port| port.votes.values())
+            .any(|(_, has_given_up, _)| *has_given_up)
+    }
+
     pub fn leaders(&self) -> Vec<usize> {
         self.terms().into_iter().map(|term| leader_of(term, self.max_faulty())).collect()
     }
