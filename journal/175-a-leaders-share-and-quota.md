@@ -21,7 +21,8 @@ Reading found a fourth. Replicas said that they held every demanded entry, howev
 | equal dealings came in another order | any statement counts that is due no later than the last one noted, and its length |
 | each draws its own lots in a full queue | in a period in which the voter turned a paying request away, every vouched entry counts |
 | an entry has missed only the leader | the period leaves time to demand it, and what is demanded is not in the quota. We first overlooked that, so that one entry could depose a leader at one site |
-| other replicas' demands take up to n − 1 shares | the quota shrinks by the part of the budget that those took |
+| other replicas' demands take up to n − 1 shares | it may withhold as much of the budget as those took, or as it may be saving up for those that are open |
+| a ceremony has begun in mid-period | statements count toward the requests' quota, up to their half |
 
 With f liars demanding junk, statements keep a half of two thirds of three quarters, for seven replicas: the quarter on which `ASSURED_PARTS` rests.
 
@@ -46,12 +47,24 @@ Seven replicas at five providers, one seed each. Waits are ms.
 
 | | Before: median; p99 | Median | Longest | Leaders lost |
 |---|---|---|---|---|
-| a leader orders only demands, at 500 a second on 540 kB | 5,149; 9,697 | 273 | 1,511 | 1 |
-| at 1,000 a second | | 325 | 1,791 | 1 |
-| two such leaders in a row, at 500 | | 529 | 2,234 | 2 |
-| at 2,000 a second on 8 MB | | 251 | 1,559 | 1 |
+| a leader orders only demands, at 500 a second on 540 kB | 5,149; 9,697 | 266 | 1,524 | 1 |
+| at 1,000 a second | | 325 | 1,776 | 1 |
+| two such leaders in a row, at 500 | | 541 | 2,255 | 2 |
+| at 2,000 a second on 8 MB | | 251 | 1,523 | 1 |
 
 A leader that stuffed its blocks got 543 kB of junk in 12 s, where the old share with its burst was 1,273 kB, and the budget 6,480. Nine kinds of flood at twice the budget, each beside a ceremony and two saboteurs, deposed no honest leader.
+
+## Wrong guesses
+
+The first version did depose honest leaders in an overload, and its tests passed. They compared the terms that had a final block, and the run ended before the next term had one. A change of patience then showed it. They now demand that nobody has given up. There were five faults:
+
+- The leader held itself to a quota, and beside f liars its own objection was enough.
+- A large demand counted only once it was final, though the leader saves up for it before.
+- Statements that came in mid-period took half of the requests' room.
+- Others' entries that were in flight as a period began never counted.
+- Replicas vouched only for requests that had won their own lots. In a twofold overload the leader then seems to have spent only half of the budget.
+
+An honest leader now withheld at most 42,859 bytes of a period where demands explained 82,792, beside a twofold overload and two saboteurs. That is one seed, and no proof.
 
 ## What is still weaker than with rotating leaders
 

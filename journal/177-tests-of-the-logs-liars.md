@@ -28,6 +28,14 @@ A fourteenth bug was **not caught,** and is left out: a quota's period that is n
 
 We found no fault in [entry 136](136-one-journal-for-consensus.md), nor in entry 135's argument for starts. That argument leaves out a forgotten vote to give up. One at or before the final block's view is healed by that block's certificate. One beyond it would need that block's notarization before the start, which its stamp rules out.
 
+## A second reading of the reads' proof, and of the simulator's judge
+
+Both are by a model that wrote neither, and by reading only.
+
+**A highest vote that counts only votes to finalize holds.** The engine casts none without a certification, and each of those passes `will_finalize` or is replayed from an earlier run. After a replay the replica names nothing until it approves a block, in a later view, which descends from every block that can still become final. A replica that starts from a lost disk in a standstill can name too little, as before, and counts among the f.
+
+**The judge's excuses for pins are narrower than before in three ways, and wider in one:** a recipient's spend now counts toward a pin, as P4's exception says. `LATE_BEQUEST` covers every epoch from the first that was ever held up. It is excused only while some handover is, so that is a small gap.
+
 ## What did not shrink
 
-The log's crate was to end smaller than at `3cf1f59e`. Entries 175 and 176 add about 450 lines instead. We looked at deleting `fetch.rs`, whose 190 lines keep the engine from waiting on a lost peer. Its library has one fixed timeout, which is either too long at a leader's loss or too short for slow links for ever. Demands could go only if leaders took turns under any backlog, which [lost](175-a-leaders-share-and-quota.md#options-that-lost).
+The log's crate was to end smaller than at `3cf1f59e`. Entries 175 and 176 add about 470 lines instead. We looked at deleting `fetch.rs`, whose 190 lines keep the engine from waiting on a lost peer. Its library has one fixed timeout, which is either too long at a leader's loss or too short for slow links for ever. Demands could go only if leaders took turns under any backlog, which [lost](175-a-leaders-share-and-quota.md#options-that-lost).
