@@ -83,6 +83,7 @@ pub fn drain(
         if is_urgent { BTreeSet::new() } else { tied(&wallet, node, until, params.confirmation_depth)? };
     let (unsettled, free): (Vec<_>, Vec<_>) =
         free.into_iter().rev().partition(|coin| tied.contains(&coin.outpoint.txid));
+    let is_estimate = rate.is_none();
     let rate = rate.map_or_else(|| plausible_rate(setup, node, &free), Ok)?;
     let mut drained = Drained {
         items: Vec::new(),
@@ -95,17 +96,38 @@ pub fn drain(
         until,
     };
     let worthy = &free[..free.partition_point(|coin| coin.amount > rate.of(INPUT_VBYTES))];
-    for coins in worthy.chunks(COINS_PER_TRANSACTION) {
+    // The estimate outbids only what fees have overtaken, such as the sponsor's last split. The node refuses any other replacement.
+    let is_worthy = |coin: &Coin| coin.amount > rate.of(INPUT_VBYTES) && !tied.contains(&coin.outpoint.txid);
+    let mut stuck = Vec::from_iter(busy.into_iter().filter(is_worthy));
+    if !is_estimate || stuck.len() > COINS_PER_TRANSACTION / 2 {
+        stuck.clear();
+    }
+    let mut pay = |coins: &[Coin]| -> Result<Result<Option<Sent>, String>> {
         let fee = rate.of(spend_vbytes(coins.len(), 1));
         let Some(amount) = total(coins).checked_sub(fee).filter(|it| *it >= to.minimal_non_dust()) else {
-            break;
+            return Ok(Ok(None));
         };
         let transaction = key.spend(coins, vec![TxOut { value: amount, script_pubkey: to.into() }]);
         let txid = transaction.compute_txid();
-        node.submit(&[transaction])?
-            .map_err(|reason| anyhow!("the ledger node refuses the payment: {reason}"))?;
-        sent(txid);
-        drained.items.push(Sent { txid, amount, fee });
+        Ok(node.submit(&[transaction])?.map(|()| Some(Sent { txid, amount, fee })))
+    };
+    for coins in worthy.chunks(COINS_PER_TRANSACTION) {
+        let stuck = std::mem::take(&mut stuck);
+        let verdict = match pay(&[coins, &stuck].concat())? {
+            Err(_) if !stuck.is_empty() => pay(coins)?,
+            Ok(Some(payment)) => {
+                drained.waiting -= total(&stuck);
+                Ok(Some(payment))
+            }
+            verdict => verdict,
+        };
+        let Some(payment) =
+            verdict.map_err(|reason| anyhow!("the ledger node refuses the payment: {reason}"))?
+        else {
+            break;
+        };
+        sent(payment.txid);
+        drained.items.push(payment);
         drained.uneconomic -= total(coins);
     }
     Ok(drained)

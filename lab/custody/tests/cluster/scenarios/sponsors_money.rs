@@ -82,6 +82,23 @@ async fn a_drain_takes_any_number_of_coins_and_names_all_that_it_leaves() -> Res
     Ok(())
 }
 
+/// Bug 902.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_takes_coins_back_from_a_transaction_that_fees_have_overtaken() -> Result<()> {
+    let devnet = with_coins(&[400_000]).await?;
+    let (ledger, script) = (devnet.ledger(), devnet.sponsor_scripts()?.remove(0));
+    ledger.fee_market(8.0, 1.0).await?;
+    ask(&devnet, &drain(" --fee-rate 2"));
+    ledger.pay(&[TxOut { value: Amount::from_sat(500_000), script_pubkey: script }], true).await?;
+    ledger.mine(1).await?;
+    assert_eq!(ask(&devnet, STATEMENT)["balance"], 900_000);
+    let drained = ask(&devnet, &drain(""));
+    assert_eq!((sum(&drained, "amount") + sum(&drained, "fee"), &drained["waiting"]), (900_000, &0.into()));
+    ledger.mine(1).await?;
+    assert_eq!(ask(&devnet, STATEMENT)["balance"], 0);
+    Ok(())
+}
+
 /// Bug 706.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drain_leaves_a_payouts_coin_until_that_has_settled_unless_it_pays_the_highest_rate() -> Result<()>
