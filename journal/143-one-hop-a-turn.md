@@ -122,7 +122,7 @@ The build was an earlier state of the patch: it was given the early members by n
 ## What is left
 
 At `270c3abc` the simulator played all 5,314 seeds of CI's profiles and sieges, and caught all 49 planted bugs. Two seeds failed, by [a sponsor's child](bugs/901-a-sponsors-child-kept-an-undone-parent-unmined.md) and by its judge. The outside checker had [a fault of its own](bugs/850-the-checker-took-parts-for-turns.md).
-Eight of the nine liars' tests passed. With 21 silent dealers the ceremony took 30.6 s of the 30 allowed, on a host with a load of 300. On five cores it aborted before any member had a share, so no signing was involved, and the escrows' checks are the likely cause.
+Eight of the nine liars' tests passed. With 21 silent dealers the ceremony took 30.6 s of the 30 allowed, and 34.9 s in a later run. On five cores it aborted twice, while members still checked escrows: those had taken 114 s of processor time, and following the log as much. That code is as in the last release, whose CI gave each such federation eleven processors where these runs gave eight. We have not run that release on eight.
 
 Since then, [C is a parameter](186-payouts-that-share-a-turn.md), [large withdrawals leave time to small ones](187-a-rest-after-parts.md), and the API shows the early members. The two patches of this entry apply only to that commit. These are open:
 
