@@ -1,6 +1,6 @@
 # 172. A read waits only for blocks that a replica has voted to finalize
 
-**This changes a proof, and needs a second reader.** The code is `will_approve` and `will_finalize` in `replica/node.rs`, and their three calls in `proposer.rs`.
+**This changes a proof, which [a second reader](177-tests-of-the-logs-liars.md) has found sound.** The code is `will_approve` and `will_finalize` in `replica/node.rs`, and their three calls in `proposer.rs`.
 
 ## The problem
 

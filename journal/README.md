@@ -72,7 +72,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 138 | [Replicas in virtual time](138-replicas-in-virtual-time.md) | Real replicas run on simulated links, disks and processors, and a seed replays exactly. | Yes |
 | 170 | [The pace of the log](170-the-pace-of-the-log.md) | Blocks and polls are as far apart as the members' answers need, and empty blocks come only for a deadline. | Yes |
 | 171 | [Object early, and give up late](171-object-early-give-up-late.md) | Objections travel during the second half of the patience, so twice as much costs 30 ms. | Yes |
-| 172 | [Reads wait for final votes](172-reads-wait-for-final-votes.md) | A replica names only heights that it was ready to finalize, which saves a read one round. | Yes; the proof has had no second reader |
+| 172 | [Reads wait for final votes](172-reads-wait-for-final-votes.md) | A replica names only heights that it was ready to finalize, which saves a read one round. | Yes |
 
 ## Confirmation and recovery
 
