@@ -2,7 +2,7 @@
 
 **Problem.** Beyond capacity, service was a lottery. At 2,000 a second with the east lost, the median wait was 0.9 s and the worst 11 s ([entry 131](131-the-first-redesigns-at-full-size.md)). Gateways passed on more than twelve payouts could hold, the log deferred the rest whoever had sent it, and a retry began again. While the queue was full, replicas also took sound requests for doubtful ones, which get a sixteenth of the log. By reading, that was the 2.3 s "to the leader".
 
-**It is not finished.** It has not been timed on a quiet host, a crowd still makes a newcomer wait, and admission has more lines than before: 1,150 for 796, with [block space](196-half-of-the-blocks.md). It has as many timers.
+**It is not finished.** It has no alternating timed runs, a crowd still makes a newcomer wait, and admission has more lines than before: 1,150 for 796, with [block space](196-half-of-the-blocks.md). It has as many timers.
 
 ## Where can the line stand?
 
@@ -53,6 +53,8 @@ One run each, on four processors of a host that was compiling, so only the count
 | `chaos greedy`, the outside checker's `calm` and `interface`, the schema, 320 seeds of the simulator | passed |
 
 Three more runs of the storm, two with this code and one without, had blocks of 4,000 vB each 60 or 100 ms. None ended within our patience, and one never funded. We did not find out why.
+
+On real machines, with [all of that day's changes](205-the-run-at-full-size.md), two runs at 2,000 a second with a provider lost waited 960 and 1,123 ms, and their slowest 1% spent no time deferred. They stayed within capacity, so they show little of the line. At 4,000 a second all were paid, but in the first 5 s the p99 was 1,047 ms, and the slowest 1% spent 374 ms in a gateway. So places may be too few when a load begins.
 
 **A test caught a mistake.** We first dropped the gateway's wait for the next signatures, and a withdrawal in parts then went to the log only to be deferred. The wait is back, for up to 3 s where it was 1.5.
 
