@@ -2,7 +2,7 @@
 
 **It is on main since `270c3abc`, and this entry describes that commit.** Entries [185](185-a-list-for-each-loss.md) and [188](188-closing-and-racing.md) have since changed who is early, and when a batch closes. [What is left](#what-is-left) comes last.
 
-On real machines it cuts a turn from 177 ms to 74, and from 201 to 115 after a provider's loss. **That still misses both targets for the rate,** which need 70, and more room above 2,000 a second.
+On real machines it cut a turn from 177 ms to 74, and from 201 to 115 after a provider's loss. **That missed both targets for the rate,** which need 70, and more room above 2,000 a second.
 
 ## The problem
 
@@ -126,7 +126,7 @@ Eight of the nine liars' tests passed. With 21 silent dealers the ceremony took 
 
 Since then, [C is a parameter](186-payouts-that-share-a-turn.md), [large withdrawals leave time to small ones](187-a-rest-after-parts.md), and the API shows the early members. The two patches of this entry apply only to that commit. These are open:
 
-1. **The targets for the rate.** [Racing teams](188-closing-and-racing.md#racing-teams) are a patch, with a better rule for closing and distances that age.
+1. **The rate has little to spare.** Single runs on quiet machines [carried 4,000 a second, and 2,000 through a loss](188-closing-and-racing.md#real-processes). [Racing teams](188-closing-and-racing.md#racing-teams) are a patch, with a better rule for closing and distances that age.
 2. A burst at the moment of a loss takes up to 573 ms, against 450.
 3. Signing has more lines and timers than under rules 4.
 4. A committee of only newcomers goes by its list until its next handover, and so does a key of rules 4. Two providers within 10 ms of each other count as one site.

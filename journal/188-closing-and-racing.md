@@ -51,7 +51,15 @@ It also lets a distance age, over 32 to 64 pongs. On main a link keeps its quick
 | `e549c7d0`, with one list | 697, 680, 716 | 1,531, 1,073, 2,333 |
 | the lists and the patch | 693, 705, 705 | **3,923, 4,131, 4,003** |
 
-**We have not explained that.**
+**We have not explained that,** and do not know whether the lists or the patch caused it. Measure it before the patch lands.
+
+Main did not show it on [122 machines](205-the-run-at-full-size.md), with the new gateway and log. Each figure is one run. The median signer lost 1% of its time or less, where entry 143's lost 5 to 13, so not all of the gain is ours.
+
+| | Median, ms | The wait | Waiting for earlier payouts |
+|---|---|---|---|
+| 4,000 a second, all paid | 466 | 1,047 in the first 5 s, then under 600 | 124 |
+| 2,000 a second in a handover, the east lost | 656 | 1,123 | 110 |
+| bursts in a handover, the west lost | 484 | 732 | 46 |
 
 ## The bound of twelve unsigned payouts
 
