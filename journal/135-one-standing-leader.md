@@ -99,13 +99,14 @@ With 5 signers on five shared cores, one run each gave waits of 980 with a slow 
 
 Entries [175](175-a-leaders-share-and-quota.md) to [177](177-tests-of-the-logs-liars.md) have since dealt with a leader that meets only demands, bug 640 and the liars' tests. Entries [180](180-a-release-votes-only-under-its-rules.md) and [181](181-links-that-outlast-a-segment.md) have dealt with mixed releases and a segment's end.
 
-1. **A lost leader leaves a gap of 530 to 630 ms, and over a second under a storm.** The target is 500. [The hops alone take 410](171-object-early-give-up-late.md#why-virtual-time-flatters-the-gap) beside the patience. The cuts in virtual time should also drop what is on its way.
+1. **A lost leader leaves a gap of 520 to 680 ms, and over a second under a storm.** The target is 500. [The hops alone take 410](171-object-early-give-up-late.md#why-virtual-time-flatters-the-gap) beside the patience. The cuts in virtual time should also drop what is on its way.
 2. **100 signers on one host wait 1.7 to 2.7 s, against 1.5 with rotating leaders and a target of 0.9.** That is in key generation, which often deposes the starved leader too. [The host is full](170-the-pace-of-the-log.md#what-is-not-the-logs), and most of that is not the log's.
 3. On real machines under a storm, gaps of 270 ms came every 5 s behind blocks of 70 to 180 kB. And a tenth of the signers got a ceremony's 800 kB 650 to 960 ms after the median. Neither is explained.
 4. A new term's second block waits until its first is notarized, which is a gap of 150 to 180 ms. The engine demands that.
 5. A reader that is being fed asks its own source only every 1.6 s whether it is live, so it can take that long to leave a limping one. The rows for grey faults hold even so. Writers need not leave: they send to all.
 6. **Leads that ask from blocks that are not final** have not been begun.
-7. "Term" also means the number of cuts.
+7. **After 2 of 7 restarts of all nodes on real machines, the first replica lost its place at once,** for longer than the run. By reading, `end_term` counts a term whose only final block is from before the restart as one that it has led and failed. That earns it 60 s of probation for starting late, in place of 2. The term should need a block of this run. It is neither mended nor staged.
+8. "Term" also means the number of cuts.
 
 ## The rules for starts, with views in flight
 

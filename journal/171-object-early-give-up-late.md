@@ -38,7 +38,9 @@ In 50 staged losses of the east during a burst, each on its own seed, the longes
 | 100 signers on one full host, six runs | **1 in four of them,** as key generation ended | **548, 530, 602** |
 | 25 signers, a slow, deaf or flapping leader | 0 | 374, 365, 350 |
 
-**So the false verdicts have gone on real machines, but not on a full host, and the gap still misses 500 ms.** In the run under a storm two replicas gave up 80 to 180 ms after the others, as hopeless.
+Later runs on quieter machines had gaps of 523 to 675, and one more verdict on a sound leader, while only reads ran. We do not know its cause.
+
+**So false verdicts are rarer on real machines, and common on a full host, and the gap still misses 500 ms.** In the run under a storm two replicas gave up 80 to 180 ms after the others, as hopeless.
 
 ## Why virtual time flatters the gap
 
