@@ -1,4 +1,4 @@
-//! A multiple of the generator as a sum of points, one from each row of a table.
+//! A multiple of the generator, or of another fixed point, as a sum of points, one from each row of a table.
 //!
 //! Its digits are odd and signed (Hamburg, "Fast and compact elliptic-curve cryptography", 2012). None is zero, so no step
 //! is ever skipped. A window of w bits with the value v stands for the digit `2v − (2^w − 1)`. So a number n of l bits
@@ -9,9 +9,9 @@ use std::array::from_fn;
 use k256::elliptic_curve::{BatchNormalize, Field, PrimeField};
 use k256::{AffinePoint, ProjectivePoint, Scalar};
 
-/// For each place, the odd multiples of `2^(w·place)·G/2`, made by `k256`. Digits of w bits take 2^(w − 1) entries.
-pub fn rows<const ENTRIES: usize>() -> impl Iterator<Item = [AffinePoint; ENTRIES]> {
-    let mut base = ProjectivePoint::GENERATOR * Scalar::TWO_INV;
+/// For each place, the odd multiples of `2^(w·place)·point/2`, made by `k256`. Digits of w bits take 2^(w − 1) entries.
+pub fn rows<const ENTRIES: usize>(point: AffinePoint) -> impl Iterator<Item = [AffinePoint; ENTRIES]> {
+    let mut base = ProjectivePoint::from(point) * Scalar::TWO_INV;
     (0..256u32.div_ceil(ENTRIES.ilog2() + 1)).map(move |_| {
         let twice = base.double();
         let odd: Vec<_> =

@@ -16,7 +16,8 @@ use k256::Scalar;
 use zeroize::Zeroizing;
 
 use self::field::{Element, SLOTS};
-use self::multiply::{plus_times_generator, times, times_small};
+pub use self::multiply::Rows;
+use self::multiply::{plus_times_generator, plus_times_rows, times, times_small};
 use self::point::{Projective, VECTORS_PER_INVERSION};
 use crate::secrecy::{random_bytes, random_scalar, wipe_stack};
 use crate::{INFINITY, Job, Xy};
@@ -48,6 +49,9 @@ fn compute(job: Job) -> Zeroizing<Vec<Xy>> {
             let rest = times(points.rescaled(random_factor()), &from_fn(|i| *terms[i].0 - blinds[i]));
             times(points.rescaled(random_factor()), &blinds).plus(&rest)
         }),
+        Job::Multiples(table, scalars) => {
+            in_vectors(scalars, |k| plus_times_rows(Projective::infinity(), &table.0, &k.map(|k| *k)))
+        }
         Job::TimesPlus(terms) => in_vectors(terms, |terms| {
             let product = times(Projective::read(terms.map(|term| &term.1)), &terms.map(|term| term.0));
             product.plus(&Projective::read(terms.map(|term| &term.2)))

@@ -14,24 +14,36 @@ use crate::{endomorphism::BETA, generator};
 /// The bits in a digit for a point other than the generator, whose table must be made each time.
 const WIDTH: usize = 4;
 
-/// The generator's rows, in 110 kB. A row's 32 entries fill four vectors, which two permutations can pick from.
-static GENERATOR_TABLE: LazyLock<Vec<[Affine; 4]>> = LazyLock::new(|| {
-    let row = |odd: [AffinePoint; 32]| {
-        from_fn(|vector| {
-            let [x, y] = [AffinePoint::x, AffinePoint::y].map(|coordinate| {
-                Element::read(from_fn(|slot| coordinate(&odd[SLOTS * vector + slot]).into()).each_ref())
-            });
-            Affine { x, y }
-        })
-    };
-    generator::rows().map(row).collect()
-});
+/// A point's rows, in 110 kB. A row's 32 entries fill four vectors, which two permutations can pick from.
+pub struct Rows(Vec<[Affine; 4]>);
 
-/// `sum + k·G`, with 43 additions and no doubling.
+impl Rows {
+    pub fn of(point: AffinePoint) -> Self {
+        let row = |odd: [AffinePoint; 32]| {
+            from_fn(|vector| {
+                let [x, y] = [AffinePoint::x, AffinePoint::y].map(|coordinate| {
+                    Element::read(from_fn(|slot| coordinate(&odd[SLOTS * vector + slot]).into()).each_ref())
+                });
+                Affine { x, y }
+            })
+        };
+        Self(generator::rows(point).map(row).collect())
+    }
+}
+
+static GENERATOR_ROWS: LazyLock<Rows> = LazyLock::new(|| Rows::of(AffinePoint::GENERATOR));
+
+/// `sum + k·G`.
 #[target_feature(enable = "avx512ifma")]
-pub fn plus_times_generator(mut sum: Projective, k: &[Scalar; SLOTS]) -> Projective {
+pub fn plus_times_generator(sum: Projective, k: &[Scalar; SLOTS]) -> Projective {
+    plus_times_rows(sum, &GENERATOR_ROWS, k)
+}
+
+/// `sum` plus `k` times the point of these rows, with 43 additions and no doubling.
+#[target_feature(enable = "avx512ifma")]
+pub fn plus_times_rows(mut sum: Projective, rows: &Rows, k: &[Scalar; SLOTS]) -> Projective {
     let digits = Digits::doubled(k);
-    for (place, [a, b, c, d]) in GENERATOR_TABLE.iter().enumerate() {
+    for (place, [a, b, c, d]) in rows.0.iter().enumerate() {
         let (index, is_negative) = digits.at(place, GENERATOR_WIDTH);
         let pick = |mut first: Element, second: Element| {
             for i in 0..5 {

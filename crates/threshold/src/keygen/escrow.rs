@@ -10,8 +10,9 @@
 //! 3. The member derives the pad of a sealed round, and takes it off. That fails in every sealed round only if the dealer
 //!    cheated in exactly the rounds that the hash went on to choose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use k256::Scalar;
 use rand::{CryptoRng, RngCore};
 use secp256k1::{Parity, XOnlyPublicKey};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,8 @@ use crate::{MemberIndex, MemberSet, Secret};
 const ROUNDS: usize = 192;
 /// Each takes 32 bytes for every member, on the log.
 const SEALED: usize = 36;
+
+const PAD: &str = "ledgerline/keygen/escrow-pad/v1";
 
 /// What a round's key is derived from.
 type Seed = [u8; 16];
@@ -151,40 +154,46 @@ impl Escrow {
     fn rebuild_challenge(&self, tables: &Tables, context: &Context, dealing: &Dealing) -> Option<[u8; 32]> {
         let (subject, committed) = (Subject::new(context, dealing, self.members)?, dealing.commitments());
         let sealed_numbers = sealed_rounds(&self.challenge);
-        let opened_numbers = || (0..ROUNDS).filter(|number| !sealed_numbers.contains(number));
+        let opened_numbers = Vec::from_iter((0..ROUNDS).filter(|number| !sealed_numbers.contains(number)));
+        if (self.seeds.len(), self.sealed.len()) != (opened_numbers.len(), SEALED) {
+            return None;
+        }
 
         // Each round's key, and its commitments to the members' pads.
-        let mut rounds = BTreeMap::new();
+        let mut rounds = vec![([0; 32], Vec::new()); ROUNDS];
+        let secrets = opened_numbers.iter().zip(&self.seeds);
         let secrets =
-            opened_numbers().zip(&self.seeds).map(|(number, seed)| subject.round_secret(number, seed));
-        let secrets: Vec<_> = secrets.map(|secret| *secret.expose()).collect();
-        for (number, round_key) in opened_numbers().zip(arithmetic().multiples_of_generator(&secrets)) {
-            rounds.insert(number, (round_key?.x(), Vec::new()));
+            Vec::from_iter(secrets.map(|(number, seed)| *subject.round_secret(*number, seed).expose()));
+        for (number, round_key) in opened_numbers.iter().zip(arithmetic().multiples_of_generator(&secrets)) {
+            rounds[*number].0 = round_key?.x();
         }
         for (number, round) in sealed_numbers.iter().zip(&self.sealed) {
-            rounds.insert(*number, (round.round_key, Vec::new()));
+            rounds[*number].0 = round.round_key;
         }
 
+        let hashers = Vec::from_iter(opened_numbers.iter().map(|number| subject.hasher(PAD, *number)));
         for (place, (member, key)) in self.members.iter().zip(&subject.keys).enumerate() {
-            let shared = opened_numbers().zip(arithmetic().multiples(tables, *key, &secrets));
-            let pad = |(number, shared): (_, Option<_>)| {
-                Some(*subject.pad(number, member, &rounds[&number].0, shared?).expose())
+            let shared =
+                opened_numbers.iter().zip(&hashers).zip(arithmetic().multiples(tables, *key, &secrets));
+            let pad = |((number, hasher), shared): ((&usize, &Hasher), Option<Point>)| {
+                Some(pad(hasher.clone(), member, &rounds[*number].0, shared?))
             };
-            let pads: Vec<_> = shared.map(pad).collect::<Option<_>>()?;
-            for (number, pad) in opened_numbers().zip(arithmetic().multiples_of_generator(&pads)) {
-                rounds.get_mut(&number)?.1.push(pad);
+            let mut scalars: Vec<_> = shared.map(pad).collect::<Option<_>>()?;
+            for round in &self.sealed {
+                scalars.push(round.ciphertexts.get(place)?.0);
             }
-
+            let multiples = arithmetic().multiples_of_generator(&scalars);
+            let (pads, sums) = multiples.split_at(opened_numbers.len());
             let minus_image = Point::from_affine(&(-committed.image_of(member)).to_affine());
-            let ciphertexts = self.sealed.iter().map(|round| Some(round.ciphertexts.get(place)?.0));
-            let ciphertexts: Vec<_> = ciphertexts.collect::<Option<_>>()?;
-            for (number, sum) in sealed_numbers.iter().zip(arithmetic().multiples_of_generator(&ciphertexts))
+            let sealed_pads = add_to_each(sums, minus_image);
+            for (number, pad) in
+                opened_numbers.iter().zip(pads).chain(sealed_numbers.iter().zip(&sealed_pads))
             {
-                rounds.get_mut(number)?.1.push(Point::sum([sum, minus_image].iter().flatten()));
+                rounds[*number].1.push(*pad);
             }
         }
         let add = |hasher, (round_key, pads): (_, Vec<_>)| commit(hasher, &round_key, pads.into_iter());
-        (rounds.len() == ROUNDS).then(|| rounds.into_values().fold(subject.commitments(), add).finish())
+        Some(rounds.into_iter().fold(subject.commitments(), add).finish())
     }
 
     /// `me`'s share of `dealing`. A valid escrow that holds it always gives it, and nothing ever gives a wrong one.
@@ -267,10 +276,8 @@ impl Subject {
         SecretScalar::new(self.hasher("ledgerline/keygen/escrow-key/v1", number).with(seed).scalar())
     }
 
-    /// Only x coordinates go in, so it does not matter which of the two points with this `round_key` was used.
     fn pad(&self, number: usize, member: MemberIndex, round_key: &[u8; 32], shared: Point) -> SecretScalar {
-        let hasher = self.hasher("ledgerline/keygen/escrow-pad/v1", number);
-        SecretScalar::new(hasher.with(member.to_bytes()).with(round_key).with(shared.x()).scalar())
+        SecretScalar::new(pad(self.hasher(PAD, number), member, round_key, shared))
     }
 
     fn hasher(&self, tag: &str, number: usize) -> Hasher {
@@ -280,6 +287,19 @@ impl Subject {
     /// The start of the hash that takes every round's commitments, and gives the challenge.
     fn commitments(&self) -> Hasher {
         Hasher::new("ledgerline/keygen/escrow-challenge/v1").with(self.hash)
+    }
+}
+
+/// Only x coordinates go in, so it does not matter which of the two points with this `round_key` was used.
+fn pad(round: Hasher, member: MemberIndex, round_key: &[u8; 32], shared: Point) -> Scalar {
+    round.with(member.to_bytes()).with(round_key).with(shared.x()).scalar()
+}
+
+/// The sums share one inversion, unless a term is infinity.
+fn add_to_each(points: &[Option<Point>], term: Option<Point>) -> Vec<Option<Point>> {
+    match points.iter().map(|point| Some(vec![(*point)?, term?])).collect::<Option<Vec<_>>>() {
+        Some(pairs) => arithmetic().sums(&pairs),
+        None => points.iter().map(|point| Point::sum(point.iter().chain(&term))).collect(),
     }
 }
 

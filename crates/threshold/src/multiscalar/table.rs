@@ -18,14 +18,28 @@ pub(crate) static SMALL: LazyLock<Table> = LazyLock::new(|| Table::for_bits(Poin
 const NARROW: usize = 5;
 const WIDE: usize = 8;
 
-/// Multiples of members' keys, which halve the cost of checking many escrows for the same members. Each takes 264 KiB.
+/// Multiples of members' keys, which halve the cost of checking many escrows for the same members. Each takes up to 264 KiB.
 #[derive(Clone, Default)]
-pub struct Tables(Arc<Mutex<BTreeMap<Xy, Option<Arc<Table>>>>>);
+pub struct Tables {
+    affine: ByPoint<Option<Arc<Table>>>,
+    in_vectors: ByPoint<Arc<eightfold::Table>>,
+}
+
+type ByPoint<T> = Arc<Mutex<BTreeMap<Xy, T>>>;
 
 impl Tables {
+    /// This kind pays for itself in one escrow.
+    pub(crate) fn in_vectors(&self, point: Point) -> Arc<eightfold::Table> {
+        let kept = || self.in_vectors.lock().expect("nothing panics under this lock");
+        let known = kept().get(&point.to_bytes()).cloned();
+        let table = known.unwrap_or_else(|| Arc::new(eightfold::Table::of(point.to_affine())));
+        kept().insert(point.to_bytes(), Arc::clone(&table));
+        table
+    }
+
     /// A point gets a wide table only when it is asked for again. None is made under the lock.
     pub(crate) fn of(&self, point: Point) -> Arc<Table> {
-        let kept = || self.0.lock().expect("nothing panics under this lock");
+        let kept = || self.affine.lock().expect("nothing panics under this lock");
         let known = kept().get(&point.to_bytes()).cloned();
         let wide = known.map(|table| table.unwrap_or_else(|| Arc::new(Table::new(point, WIDE))));
         kept().insert(point.to_bytes(), wide.clone());

@@ -23,7 +23,8 @@ type Column = [[u8; 16]; ENTRIES / 16];
 struct Row([[Column; 8]; 8]);
 
 /// 256 KiB. A call goes through it once, so only one row need stay in the cache.
-static TABLE: LazyLock<Vec<Row>> = LazyLock::new(|| generator::rows().map(Row::new).collect());
+static TABLE: LazyLock<Vec<Row>> =
+    LazyLock::new(|| generator::rows(AffinePoint::GENERATOR).map(Row::new).collect());
 static OFFSET: LazyLock<Scalar> = LazyLock::new(|| generator::offset(8));
 
 /// `(B + even places) + (B + odd places)` of `(k − 2b)·G`, for a random `B = b·G`. Two sums halve the steps.
