@@ -1,6 +1,6 @@
 # 190. Processors are scarce until shown otherwise
 
-**A hundred signers at one site on one host wait 193 to 241 ms again.** With [entry 149](149-one-rule-for-the-sweep.md)'s rule they had waited up to 1,283.
+**A hundred signers at one site on one host wait 198 to 222 ms again.** With [entry 149](149-one-rule-for-the-sweep.md)'s rule they had waited up to 1,283.
 
 ## The cause
 
@@ -43,3 +43,16 @@ We did not separate the savings from the threads. Higher earnings gain nothing c
 
 **We did not find why the sweep at providers is a fifth longer on one host.** Entry 149 suspected the stops and [the changes of team](150-slow-members-in-a-sweep.md), and taking either away changed nothing: each row has two runs near 13 s, and one that was slow in all its figures. Other tenants took 107 to 180 s from each set of four runs.
 Our script ended `3cf1f59e`'s three runs after 70 s, which was too soon, so this machine has no figure for it.
+
+## As it was built
+
+The whole rule, with the standing leader and all else of that day, ran in turn with `3cf1f59e` on seeds 1910 to 1912. All were correct. Other tenants took 142, 39 and 1 s from the old code's pairs of runs, and 45, 1 and 1 from the new, which flatters it.
+
+| | Wait, ms | Sweep, s | Signers' time, s | Handover, s |
+|---|---|---|---|---|
+| 100 at one site, `3cf1f59e` | 258; 310; 200 | 7.2; 6.3; 5.5 | 213; 200; 188 | 14.7; 13.9; 13.6 |
+| the same, new | 198; 219; 222 | 4.9; 5.0; 4.8 | 189; 180; 175 | 14.8; 13.8; 13.8 |
+| the default, `3cf1f59e` | 201; 205; 132 | 4.0; 4.2; 3.1 | 190; 182; 143 | 27.8; 27.7; 21.5 |
+| the same, new | 168; 142; 147 | 4.0; 3.1; 2.8 | 174; 159; 156 | 28.1; 28.3; 28.2 |
+
+In the one quiet pair the default case waited 15 ms longer than before, and took more processor time over a longer handover.

@@ -1,6 +1,6 @@
 # 193. A quarter less processor time was not found
 
-We meant the default case to take a quarter less of the signers' time than at `3cf1f59e`. **It does not.** [Entry 151](151-where-a-signers-time-goes.md) found that three fifths go on following the log. This is a closer look, with the standing leader.
+We meant the default case to take a quarter less of the signers' time than at `3cf1f59e`. **It does not:** 174, 159 and 156 s, against 190, 182 and 143 [in turn](190-scarce-until-shown-otherwise.md#as-it-was-built). [Entry 151](151-where-a-signers-time-goes.md) found that three fifths go on following the log. This is a closer look, with the standing leader.
 
 The runs were `custody bench handover --signers 32 --coins 10000 --depositors 20000`, on four vCPUs of an overloaded Intel host with IFMA. So caches were cold, and only the shares mean much. The table has 13,400 samples with call stacks, from six signers over 20 s of a handover, without the sweep's threads. In another run those had a tenth of all samples.
 
