@@ -3,7 +3,10 @@
 ## The problem
 
 In [the hard case on real machines](131-tables/sweep-east.md) the sweep took 33.7 s, where the ledger allows 28.2. The five seconds around the provider's loss swept 7,700 coins a second. All later ones swept about 15,200, of the ledger's 17,400, while signers were 58% idle.
-We had blamed the dip on lost coordinators' sweeps. But those are a fifth, and are taken over within about two seconds. The causes below are read from that table and the code. **Neither change has been timed on real machines.**
+We had blamed the dip on lost coordinators' sweeps. But those are a fifth, and are taken over within about two seconds. The causes below are read from that table and the code.
+
+**With both changes, three runs of 500,000 coins on 122 machines swept in 27.3, 28.9 and 29.1 s,** where two without them took 31.5 and 33.8. Their options differed, and so did other code, and we did not separate the two changes. Key generation took 1.14 to 1.19 s.
+**The dip is still there:** the five seconds around the loss swept 7,700 to 11,800 coins a second. The next five now make some of it up, at 18,600 to 19,900. So the pause of the log and the time to call a member gone are most of it.
 
 ## Every coordinator began again from eight signatures
 
