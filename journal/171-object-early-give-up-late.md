@@ -66,3 +66,5 @@ A model that wrote none of them read `censorship.rs`, `quota.rs`, `notarized.rs`
 - The engine does report a certification before it sends the vote to finalize, on which the fix of bug 640 rests.
 - `floods.rs` has the bounds that it had with rotating leaders. The reader's test on slow disks is milder only where both of its conditions hold at once.
 - Demands and quotas allow for [the slowest pace](170-the-pace-of-the-log.md), at which a deadline can put 200 ms between two blocks. At one site that leaves only 100 ms of a view's timeout.
+
+It later read `lost_votes.rs`, and the commit that mends the quota in an overload. Their tests are as strict as before, or stricter. One cost of that commit is untested: lying voters' open demands excuse a leader's shortfall once, by up to f times four seconds of a share and one large entry. On a budget of 540 kB that is about 1.5 s.
