@@ -34,7 +34,7 @@
 | by time, and the whole error made up at once | 3,086 | 17,457 | 1,320 |
 | **by time, and two fifths of it** | 3,666 | 195 | 1,035 |
 | the same with turns of 120 ms; before | 2,238; 2,256 | 42; 75,798 | 1,567; 6,526 |
-| with turns of 900 ms and 20 honest a second; before | 310; 282 | 0; 205,723 | 3,247; never paid |
+| with turns of 900 ms and 20 honest a second; before | 310; 282 | 0; 205,723 | 5,187; never paid |
 
 - **We first made up the whole error,** and the queue swung between empty and full each second.
 - Pacing the places within a trip, and a slower memory of turns, gained nothing clear.
@@ -57,6 +57,8 @@ Three more runs of the storm, two with this code and one without, had blocks of 
 On real machines, with [all of that day's changes](205-the-run-at-full-size.md), two runs at 2,000 a second with a provider lost waited 960 and 1,123 ms, and their slowest 1% spent no time deferred. They stayed within capacity, so they show little of the line. At 4,000 a second all were paid, but in the first 5 s the p99 was 1,047 ms, and the slowest 1% spent 374 ms in a gateway. So places may be too few when a load begins.
 
 **A test caught a mistake.** We first dropped the gateway's wait for the next signatures, and a withdrawal in parts then went to the log only to be deferred. The wait is back, for up to 3 s where it was 1.5.
+
+**So did `chaos full` with seed 42.** After an outage among eight liars, the backlog never drained: 727 requests stayed undecided, and gateways said `busy` 189,578 times while the log was healthy. By reading, turns of seconds made two nearly empty payouts look like a long queue. Each gateway fell to eight places, which carry about the 50 a second that came, so the payouts stayed nearly empty. Now the batch behind two unsigned payouts may always fill. In the model that costs 2 s with turns of 900 ms. The run's folder was gone, so **this cause is not confirmed.**
 
 **Changed tests.** The eight of `places.rs` are replaced by those of `line.rs` and `places.rs`. An account may now have fifteen sixteenths of the places, where it had a quarter. `the_room_is_about_what_is_accepted_while_nothing_is_signed` follows the new `room`. We have not seen each new test fail without its fix. [Entry 194](194-a-second-reading-of-admission.md) is the second reading.
 

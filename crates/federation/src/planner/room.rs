@@ -2,7 +2,7 @@
 //! the queue of payouts stays about a turn long, and those that wait can still be put in a fair order.
 
 use super::{
-    payout::{MAX_PACED_PAYOUTS, MAX_UNSIGNED_PAYOUTS},
+    payout::{MAX_PACED_PAYOUTS, MAX_UNSIGNED_PAYOUTS, MAX_UNSIGNED_TURNS},
     turns::TROUBLE_MS,
 };
 use crate::State;
@@ -43,8 +43,9 @@ impl State {
         let lead_ms = (trip_ms + damped(IDLE_MS + SLACK_MS + turn_ms)).saturating_sub(damped(queue_ms));
         let left = payout * count * (age_ms - trip_ms) / age_ms;
         let by_count = |most: usize| (payout * (most as u64 + 1)).saturating_sub(left + batched);
-        // A member can overstate a turn. While the log itself shows prompt signatures, that is not believed.
-        let least = if age_ms < TROUBLE_MS { by_count(MAX_PACED_PAYOUTS - 1) } else { 0 };
+        // A member can overstate a turn. While the log itself shows prompt signatures, that is not believed. And a slow turn
+        // takes as long for an empty payout as for a full one, so the batch behind the usual two may always fill.
+        let least = by_count(if age_ms < TROUBLE_MS { MAX_PACED_PAYOUTS - 1 } else { MAX_UNSIGNED_TURNS });
         let places = (payout * lead_ms / turn_ms).clamp(least, by_count(MAX_UNSIGNED_PAYOUTS));
         Room { places, per_s: payout * 1_000 / turn_ms }
     }

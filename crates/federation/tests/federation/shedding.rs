@@ -97,5 +97,28 @@ fn the_room_follows_the_turns_but_prompt_signatures_outweigh_a_members_word() {
 
     world.withdraw(10_000);
     world.wait(1_500);
-    assert!(world.state.room(500).places < 2 * 285, "the log shows that turns are slow");
+    assert!(world.state.room(500).places < 3 * 285, "the log shows that turns are slow");
+}
+
+/// Among liars a turn takes seconds, however few it pays.
+#[test]
+fn the_batch_behind_two_slow_payouts_may_still_fill() {
+    let mut world = World::funded(Params { max_backlog_ms: 600_000, ..Params::default() }, &[BTC; 200]);
+    world.publishes = false;
+    for _ in 0..6 {
+        world.withdraw(10_000);
+        world.wait(4_000);
+        let planned = world.planned().last().unwrap().clone();
+        let timing = Timing { total_ms: 4_000, turn_ms: 4_000, ..Timing::default() };
+        let signatures = world.signatures(&planned).unwrap();
+        world.say(0, Statement::Signed { number: planned.number, signatures, timing });
+        world.step();
+    }
+    for _ in 0..2 {
+        world.withdraw(10_000);
+        world.wait(400);
+    }
+    let room = world.state.room(200);
+    assert_eq!(world.state.vault().unsigned_payouts().count(), 2);
+    assert!((285..2 * 285).contains(&room.places), "{room:?}");
 }
