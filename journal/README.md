@@ -13,6 +13,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 65 | [Arithmetic without IFMA](65-affine-arithmetic.md) | Nonces and hints share one affine addition on four words, and a signature costs a third. | Yes; 92 adds AVX2 |
 | 92 | [Four additions at a time](92-four-additions-at-a-time.md) | Additions by AVX2 and our own inversion take a quarter off a signature without IFMA. | Yes |
 | 3 | [Key generation](03-key-generation.md) | Dealings go on the log, anyone can judge a complaint, and absent members' shares are escrowed. | Yes |
+| 210 | [Escrows checked with tables](210-escrows-checked-with-tables.md) | Each absent member's key gets a table on every processor, which halves a check. | Yes |
 | 4 | [Operators and their keys](04-operators-and-keys.md) | Whatever leads to a signature reads the certified log, and signers' key files expire. | Yes |
 | 58 | [Bequests](58-bequests.md) | A retired key is reshared in an ordinary ceremony with other dealers, combined a little in each block, and kept as one sum for each heir. | Yes |
 | 167 | [What the proofs cover](167-what-the-proofs-cover.md) | Order with fixed early members needs only the standard proof. That a signature confirms its block has none that we found. | Yes |
