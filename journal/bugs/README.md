@@ -388,6 +388,7 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 900 | [A block that half of the replicas had missed held up reads](900-a-half-voted-block-held-up-reads.md) | fixed | |
 | 901 | [After a deep reorganisation, a sponsor's own child kept a sweep unmined](901-a-sponsors-child-kept-an-undone-parent-unmined.md) | fixed | The child's fee is lost. |
 | 902 | [A drain left the coins of a split that fees had overtaken](902-a-drain-left-an-overtaken-split.md) | partly fixed | A drain can replace an earlier one that pays less than the estimate. |
+| 903 | [The answer about one member could outlast a client's five seconds](903-a-members-answer-outlasted-the-client.md) | fixed, with no test | |
 | 840 | [Two releases voted in one segment](840-two-releases-voted-in-one-segment.md) | fixed before any release | An outside verifier must learn the epoch. |
 | 841 | [Two replicas can turn each other away for some seconds](841-replicas-turn-each-other-away.md) | open | |
 | 850 | [The outside checker took a part's timing for a turn's](850-the-checker-took-parts-for-turns.md) | fixed, in the checker | |
