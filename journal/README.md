@@ -197,6 +197,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 166 | [A second reading of rules 5](166-a-second-reading-of-rules-5.md) | A model that wrote none of the changes found a wrong credit at the upgrade, and missed four bugs beside it. It names each test that became milder. | Yes |
 | 194 | [A second reading of admission](194-a-second-reading-of-admission.md) | It found no wrong answer, two tests without a successor, and tickets that can age for free. | Yes |
 | 165 | [An outside check of rules 5](165-an-outside-check-of-rules-5.md) | Real processes under load showed six bugs, two of them wrong credits. It ended before the last fixes and the sweep's new scheduling. | Yes |
+| 215 | [An outside check of the redesigns](215-an-outside-check-of-the-redesigns.md) | Half an hour of real processes under load and faults showed no loss and no wrong answer, and four slow returns. It had no liars. | Yes |
 
 ## The project
 
