@@ -172,7 +172,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 119 | [A harder benchmark](119-a-harder-benchmark.md) | Grey faults, a lasting run and a storm of bots, each with evidence that it struck. | Yes |
 | 130 | [The product times itself](130-the-product-times-itself.md) | One kind of stamp gives every node's histograms and the benchmark's table, for under 0.7% of a node's time. | Yes |
 | 131 | [The first redesigns at full size](131-the-first-redesigns-at-full-size.md) | On 122 machines each keeps its gain, and none meets a target for the wait. The tables are the benchmark's own. | Measured; three mends are a patch |
-| 205 | [The run at full size](205-the-run-at-full-size.md) | All three redesigns ran together on 122 machines, and with four million coins. | Yes |
+| 205 | [The run at full size](205-the-run-at-full-size.md) | On 122 machines the hard case waits 0.7 to 1.1 s, and 2,000 a second bear a loss. The run went through once, unjudged. | Yes |
 | 89 | [A shorter sweep](89-a-shorter-sweep.md) | A slower block plans more reshapes, and busy signers ping less and pass through their duties less often. | Yes |
 
 ## Testing
