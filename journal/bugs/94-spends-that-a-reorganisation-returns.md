@@ -43,7 +43,7 @@ The judge demanded an end within 300 s. It now waits for as long as all that is 
 **A third reader found that judge still milder than P4's exception,** in three ways, which are now mended:
 
 - Each duty has its own patience, which begins anew only while that duty waits for nothing but a pin.
-- Handovers are excused only while every old epoch awaits a pinned transaction, and no ceremony runs. A bequest is due when its own handover is.
+- Handovers are excused only while every old epoch awaits a pinned transaction, and no ceremony runs. A bequest after such a handover is due when the last handover is.
 - A pinned transaction must pay less than the market, alone and with its descendants. What spends its coins is excused only once it is signed, or if its turn cannot come.
 
 It was also stricter than the promise. Seed 46 had a recipient's spend beside our own payout, which is this very bug, and the judge counted only our own. It now counts every descendant but the sponsor's, which can be taken back ([bug 901](901-a-sponsors-child-kept-an-undone-parent-unmined.md)).
