@@ -1,6 +1,6 @@
 # 211. What failed as the log and signing landed
 
-Neither redesign had passed CI when it went in. Two runs then found the failures below. Both shared their host with builds and other tests, the first at a load of 300 to 650. The first left out 25 steps, and the second one.
+Neither redesign had passed CI when it went in. Two runs then found the failures below. Both shared their host with builds and other tests, the first at a load of 300 to 650. The first left out 23 timed steps and all that only compute. The second left out one of the four large runs of chaos.
 
 | Step | Cause | What we did |
 |---|---|---|
