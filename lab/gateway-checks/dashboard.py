@@ -5,6 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import policies
 from devnet import Devnet
 from watcher import Watcher, watching
 
@@ -112,3 +113,4 @@ def check(devnet: Devnet, folder: Path) -> None:
         look_up(watcher, first)
         partial_lists(watcher, first)
         staleness(watcher, devnet)
+        policies.check(watcher, devnet)

@@ -17,6 +17,7 @@ import interface
 import priced
 import promises
 import record
+import robbed
 import rounds
 import scenario
 import tamper
@@ -39,7 +40,7 @@ def parse() -> argparse.Namespace:
     style = argparse.ArgumentDefaultsHelpFormatter
     parser = argparse.ArgumentParser("lab/outside/run", description=__doc__, formatter_class=style, add_help=False)
     add = parser.add_argument
-    add("--profile", choices=[*SCENARIOS, *STORMS], default="faults", help="what goes wrong")
+    add("--profile", choices=[*SCENARIOS, *STORMS, "robbed"], default="faults", help="what goes wrong")
     profile = parser.parse_known_args()[0].profile
     add("-h", "--help", action="help")
     add("--custody", type=lambda path: str(Path(path).resolve()), default="target/release/custody", help="the binary")
@@ -57,6 +58,8 @@ def parse() -> argparse.Namespace:
         add("--thin-reserve", action="store_true", help="a reserve of 0.5 BTC, and not the recommended 3.5")
         add("--parts", action="store_true", help="a vault of 6,000 tiny coins, from which one account's withdrawals need parts")
         parser.set_defaults(rate=10, seconds=120, interface=False, init=None, attach=None)
+    elif profile == "robbed":
+        parser.set_defaults(interface=False, init=None, attach=None)
     else:
         add("--signers", type=int, default=7, help="members of each committee")
         add("--replace", type=int, default=2, help="members that each rotation replaces")
@@ -87,6 +90,8 @@ def enter_own_network() -> None:
 
 def check(path: Path, options: argparse.Namespace) -> bool:
     rows = record.load(path)
+    if rows["setup"][0].get("profile") == "robbed":
+        return robbed.report(rows, options.tamper)
     checks, lies = (judge, falsify) if "roles" in rows["setup"][0] else (promises, tamper)
     return checks.report(rows) and (not options.tamper or lies.report(rows))
 
@@ -108,6 +113,9 @@ def main() -> bool:
     print(f"{options.profile}, seed {options.seed}, in {folder}", file=sys.stderr)
     if options.interface:
         passed = interface.report(options.custody, folder)
+    elif options.profile == "robbed":
+        asyncio.run(robbed.record(options, folder))
+        passed = check(folder / "record.jsonl", options)
     else:
         is_storm = options.profile in STORMS
         asyncio.run(play.record(options, folder) if is_storm else scenario.record(SCENARIOS[options.profile][0], options, folder))

@@ -6,7 +6,8 @@ from bitcoin import Reader, sha256, tagged, verifies
 from bulletin import counted, many, motion, report
 
 REASONS = ["bad_destination", "dust", "insufficient_balance", "insufficient_liquidity", "reserve_low", "fee_too_low"]
-REASONS += ["not_available", "over_limit"]
+REASONS += ["not_available", "over_limit", "not_allowed", "over_daily_limit", "frozen", "cancelled", "not_announced"]
+REASONS += ["order_used"]
 
 
 def with_bytes(item, reader):

@@ -16,6 +16,7 @@ use crate::{
     brake::Brake,
     charges::Charges,
     failure::{Check, Failure, require},
+    policies::Policies,
     spending::Spending,
     testimony::Testimony,
 };
@@ -180,6 +181,7 @@ impl Auditor {
         let (params, rate) =
             (self.state.params().clone(), self.state.price_rate().min(self.state.payout_fee_rate()));
         let (brake, settled) = (Brake::of(&self.state), self.state.settled_height());
+        let policies = Policies::of(&self.state);
         let events = apply(Arc::make_mut(&mut self.state)).map_err(|error| Failure::at(position, error))?;
         self.testimony.take(settled, &events, &self.state);
         if self.state.is_snapshot_due() {
@@ -188,6 +190,7 @@ impl Auditor {
         }
         self.check(&events, &params, rate)
             .and(brake.check(&params, &events, &self.state))
+            .and(policies.check(&events, &self.state))
             .map_err(|reason| Failure::at(position, reason))
     }
 
@@ -239,8 +242,8 @@ impl Auditor {
                 Event::ProvingOpened { ceremony, .. } => self.check_escrows(*ceremony)?,
                 Event::Inherited { epoch, .. } => self.check_escrows(self.state.sharing(*epoch).id)?,
                 Event::DepositCredited { .. } => self.counts.deposits += 1,
-                Event::Accepted { request, sequence, .. } => {
-                    let (amount, script) = (request.amount, request.script.clone());
+                Event::Accepted { request, sequence, fee, .. } => {
+                    let (amount, script) = (request.paid(*fee), request.script.clone());
                     self.spending.accept(Payment { sequence: *sequence, amount, script })?;
                     self.counts.withdrawals += 1;
                 }

@@ -28,7 +28,7 @@ impl Brake {
                 Event::Accepted { request, .. } | Event::Transferred { request, .. } if self.is_paused => {
                     return Err(format!("request {} is accepted during a pause", request.id));
                 }
-                Event::Accepted { request, .. } => withdrawn += request.amount,
+                Event::Accepted { request, fee, .. } => withdrawn += request.paid(*fee),
                 _ => {}
             }
         }

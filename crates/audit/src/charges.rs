@@ -43,7 +43,7 @@ impl Charges {
                 // A transfer takes no block space, and is priced by the shortest memo, however its own is written.
                 let (script_bytes, leaves) = match request.payee() {
                     Some(payee) => (Memo::Account(payee).script().len(), *fee),
-                    None => (request.script.len(), request.amount + *fee),
+                    None => (request.script.len(), request.cost(*fee)),
                 };
                 let least = params.withdrawal_fee + cover(rate.of(OUTPUT_VBYTES + script_bytes as u64));
                 let most = request.max_fee.unwrap_or(params.withdrawal_fee);
@@ -51,6 +51,12 @@ impl Charges {
                 require((least..=most).contains(fee), || {
                     format!("request {} is wrongly charged {fee}", request.id)
                 })
+            }
+            Event::Controlled { request, fee } | Event::Announced { request, fee, .. } => {
+                let control = request.control().filter(|_| event.accepted().is_some());
+                let due = control.map_or(params.withdrawal_fee, |it| it.price(params.withdrawal_fee));
+                self.balances = self.balances.checked_sub(*fee).ok_or("balances are overdrawn")?;
+                require(*fee == due, || format!("request {} is wrongly charged {fee}", request.id))
             }
             Event::DepositHeld { deposit, reason } => {
                 let pays_now = reason.lacks_only_an_owner() && deposit.amount >= params.min_deposit;

@@ -8,6 +8,7 @@ mod brake;
 mod charges;
 pub mod completeness;
 mod failure;
+mod policies;
 pub mod reserves;
 mod spending;
 mod testimony;
@@ -33,6 +34,7 @@ use self::auditor::Saved;
 pub use self::{
     auditor::{Auditor, Counts, Mispriced},
     failure::Failure,
+    policies::Guarded,
     testimony::{Claim, Testimony},
 };
 
@@ -74,6 +76,8 @@ pub struct Report {
     pub epochs: Vec<EpochView>,
     /// What the log holds.
     pub counts: Counts,
+    /// The accounts that are guarded at its end. Each accepted request was checked against its account's policy.
+    pub accounts: Guarded,
     /// Coins against debts.
     pub books: Books,
     /// The state that the replay has reached.
@@ -215,6 +219,7 @@ fn audit(
         members_silent: false,
         epochs: EpochView::all(state),
         counts: auditor.counts(),
+        accounts: Guarded::of(state),
         books: state.books(),
         state: state.clone(),
         testimony: auditor.testimony().clone(),

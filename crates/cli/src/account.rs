@@ -3,20 +3,25 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use bitcoin::{Address, address::NetworkUnchecked};
+use anyhow::{Context, Result, bail, ensure};
+use bitcoin::{Address, OutPoint, address::NetworkUnchecked};
 use clap::builder::RangedU64ValueParser;
 use client::{
-    api::{AccountName, Date, Recipient, RequestKind, SignedRequest, WithdrawalStatus},
+    api::{AccountName, Date, Nobody, Recipient, RequestKind, SignedRequest, WithdrawalStatus},
     depositor::{self, Order},
     instructions::Instructions,
-    ownership, proven,
+    ownership,
+    policies::{self, Mandate},
+    proven,
     trust::Trust,
+    words::{date, sat},
 };
 use federation::settlement::Memo;
-use federation::{AddressNumber, Amount, Key};
-use keys::AnyKeys;
+use federation::terms::{Control, Orders, Terms};
+use federation::{AddressNumber, Amount, Key, RequestId};
+use keys::{AccountKey, AnyKeys};
 use operator::books;
+use serde_json::json;
 
 use crate::keys::{NewFile, print_public};
 use crate::options::{Gateways, PassphraseFile};
@@ -34,7 +39,10 @@ Examples:
   custody account quote --to bcrt1... --amount 150000
   custody account withdraw --to bcrt1... --amount 150000 --request rent.request --genesis genesis.toml
   custody account transfer --to ll1... --amount 20000 --request gift.request --genesis genesis.toml
-  custody account follow rent.request")]
+  custody account follow rent.request
+  custody account policy policy.toml --request policy.request
+  custody account freeze --account ACCOUNT --key approver.key
+  custody account credit TXID:VOUT --genesis genesis.toml")]
 pub struct Args {
     #[command(subcommand)]
     command: Command,
@@ -109,6 +117,8 @@ enum Command {
         #[command(flatten)]
         payment: Payment,
         #[command(flatten)]
+        ordering: Ordering,
+        #[command(flatten)]
         signing: Signing,
     },
     /// Pay another account. Running the same command again never pays twice.
@@ -120,6 +130,8 @@ enum Command {
         #[arg(long, value_name = "SAT", value_parser = amount().range(1..))]
         amount: u64,
         #[command(flatten)]
+        ordering: Ordering,
+        #[command(flatten)]
         signing: Signing,
     },
     /// Send a saved request again, which is safe, and follow its payment. This needs no key.
@@ -129,6 +141,68 @@ enum Command {
         #[arg(long, default_value = "settled")]
         until: Until,
     },
+    /// Print an account's policy, whether it is frozen or paused, what it has announced, and its used order numbers.
+    Show { account: AccountName },
+    /// Give an account the policy in a file. That also ends a freeze, and cancels all that is announced.
+    Policy {
+        /// It has `spender`, `approvers`, `quorum`, `delay_s` and `daily_limit`.
+        file: PathBuf,
+        /// Go on although those who sign this change are no quorum of the new policy. Nobody can replace a lost quorum.
+        #[arg(long)]
+        confirm_approvers: bool,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Add an approver's signature to a saved request, and print what that asks for. It needs `--genesis`, and no gateway.
+    Sign {
+        request: PathBuf,
+        /// The approver's key file.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Stop an account's payments until its next change of policy. Any one of its keys can.
+    Freeze(Signer),
+    /// Cancel an announced request. Any one key of the account can, but a change of policy takes a quorum.
+    Cancel {
+        /// Its id, from `account show`.
+        id: RequestId,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Use up order numbers that will never be paid. It takes a quorum and the delay.
+    CloseOrders {
+        first: u64,
+        last: u64,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Prove which request has used an order number. It needs `--genesis`.
+    Order { account: AccountName, number: u64 },
+    /// Prove what a deposit has added to which account. It needs `--genesis`.
+    Credit {
+        #[arg(value_name = "TXID:VOUT")]
+        deposit: OutPoint,
+    },
+}
+
+#[derive(clap::Args)]
+struct Signer {
+    /// The account, if the key is its spender or an approver, and not its own.
+    #[arg(long, value_name = "ACCOUNT")]
+    account: Option<AccountName>,
+    /// The key file that signs.
+    #[arg(long, value_name = "FILE", default_value = "account.key")]
+    key: PathBuf,
+}
+
+#[derive(clap::Args, Default)]
+struct Ordering {
+    /// An order number, which the account can have accepted only once, ever.
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(..=i64::MAX as u64))]
+    order: Option<u64>,
+    /// Take the price out of the amount, so that the account pays exactly that.
+    #[arg(long)]
+    includes_fee: bool,
 }
 
 #[derive(clap::Args)]
@@ -153,13 +227,20 @@ struct Signing {
     /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
     #[arg(long, value_name = "FILE")]
     request: PathBuf,
-    /// The account's key file.
-    #[arg(long, value_name = "FILE", default_value = "account.key")]
-    key: PathBuf,
+    #[command(flatten)]
+    signer: Signer,
+    /// The approvers who will sign, with `--key` among them, separated by commas. A payment then passes the daily limit,
+    /// and waits out the delay. The others add their signatures with `account sign`.
+    #[arg(long, value_name = "KEYS", value_delimiter = ',')]
+    approvers: Vec<AccountName>,
+    /// How much longer than the delay the request is to wait. The others have that and `request_lifetime_s` to sign.
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = patience)]
+    signing_time: Duration,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Until {
+    Announced,
     Accepted,
     Broadcast,
     Settled,
@@ -180,13 +261,47 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
     let gateway = gateways.client();
     let trust = genesis.as_deref().map(Trust::load).transpose()?;
     let ours = trust.as_ref().map(|it| it.genesis.id);
-    let send =
-        async |request: &SignedRequest| depositor::send(&gateway, trust.as_ref(), request, patience).await;
-    let pay = async |to: Box<dyn Recipient>, amount, Signing { max_fee, request, key }| {
+    let needed_trust = || trust.as_ref().context("this command needs `--genesis`");
+    let send = async |request: &SignedRequest| {
+        let unsigned = request.unsigned();
+        ensure!(unsigned.is_empty(), "it lacks the signatures of {}", policies::names(&unsigned));
+        let is_far_off = request.id.time().0 > service::now_ms() + patience.as_millis() as u64;
+        if is_far_off && let Some(due) = policies::announce(&gateway, request, patience).await? {
+            bail!(
+                "it is announced, and undecided. From {} on, `custody account follow` has it decided",
+                date(due)
+            );
+        }
+        depositor::send(&gateway, trust.as_ref(), request, patience).await
+    };
+    let print_unsigned = |request: &SignedRequest, what: String| {
+        let unsigned = request.unsigned();
+        let next = match unsigned.is_empty() {
+            true => "All have signed. `custody account follow` sends it".into(),
+            false => {
+                format!("It is not sent. It lacks `custody account sign` by {}", policies::names(&unsigned))
+            }
+        };
+        format.print_as(&json!({"id": request.id, "unsigned": unsigned}), format!("{what}.\n{next}."))
+    };
+    let pay = async |to: Box<dyn Recipient>, amount, Ordering { order, includes_fee }, signing| {
+        let Signing { max_fee, request, signer: Signer { account, key }, approvers, signing_time } = signing;
+        let (signers, is_payment) = (Vec::from_iter(approvers.iter().map(|it| it.0)), to.control().is_none());
+        let terms = Terms {
+            order,
+            includes_fee,
+            approved: is_payment && !signers.is_empty(),
+            signers,
+            control: None,
+        };
+        let mandate = Mandate { account: account.map(|name| name.0), terms, signing_time };
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
-        let order = Order { to, amount, max_fee, federation: ours, patience };
+        let order = Order { to, amount, max_fee, federation: ours, patience, mandate };
         let tell = |price: &depositor::Price| eprintln!("{price}");
         let receipt = match order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await {
+            Ok(request) if !request.unsigned().is_empty() => {
+                return print_unsigned(&request, format!("Request {} is saved", request.id));
+            }
             Ok(request) => send(&request).await?,
             Err(error) => {
                 let withheld: depositor::Withheld = error.downcast()?;
@@ -196,6 +311,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
         };
         format.print_as(&receipt, &receipt)
     };
+    let control = async |it, signing| pay(Box::new(Nobody(it)), 0, Ordering::default(), signing).await;
     // Without the genesis file, an address is checked only against the network that the gateways name.
     let checked = |to: Address<NetworkUnchecked>| {
         if let Some(network) = trust.as_ref().map(|it| it.genesis.charter.network) {
@@ -225,7 +341,9 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 }
                 format.print(&if let Some(number) = number { common.at(number)? } else { common })
             }
-            Command::Open { owner, signing } => pay(Box::new(AccountName(owner)), 0, signing).await,
+            Command::Open { owner, signing } => {
+                pay(Box::new(AccountName(owner)), 0, Ordering::default(), signing).await
+            }
             Command::Balance { account } => {
                 books::check_federation(&gateway, ours).await?;
                 let answer = depositor::balance(&gateway, &account.0).await?;
@@ -234,6 +352,9 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                         "{} sat are available now, and the rest once it has seasoned",
                         answer.available.to_sat()
                     );
+                }
+                if answer.safeguards.frozen || answer.safeguards.paused {
+                    eprintln!("Its payments are stopped: see `custody account show`");
                 }
                 format.print_as(&answer, answer.balance.to_sat())
             }
@@ -249,14 +370,79 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 let price = depositor::quote(&gateway, &checked(to)?, amount, ours, patience).await?;
                 format.print(&price)
             }
-            Command::Withdraw { payment: Payment { to, amount }, signing } => {
-                pay(Box::new(checked(to)?), amount, signing).await
+            Command::Withdraw { payment: Payment { to, amount }, ordering, signing } => {
+                pay(Box::new(checked(to)?), amount, ordering, signing).await
             }
-            Command::Transfer { to, amount, signing } => {
-                pay(Box::new(AccountName(to)), amount, signing).await
+            Command::Transfer { to, amount, ordering, signing } => {
+                pay(Box::new(AccountName(to)), amount, ordering, signing).await
+            }
+            Command::Show { account } => {
+                books::check_federation(&gateway, ours).await?;
+                let answer = depositor::balance(&gateway, &account.0).await?;
+                format.print_as(&answer, policies::Shown(&answer, gateway.status().await?.network))
+            }
+            Command::Policy { file, confirm_approvers, signing } => {
+                let policy = policies::read_policy(&file)?;
+                if !confirm_approvers {
+                    let mut signers = Vec::from_iter(signing.approvers.iter().map(|it| it.0));
+                    if signers.is_empty() {
+                        signers.push(passphrase.unlock::<AccountKey>(&signing.signer.key)?.0.public().into());
+                    }
+                    policies::check_not_locked_out(&policy, &signers)?;
+                }
+                control(Control::Policy(policy), signing).await
+            }
+            Command::Sign { request, key } => {
+                let genesis = &needed_trust()?.genesis;
+                let (signed, request) = policies::sign(&request, &passphrase.unlock(&key)?, genesis)?;
+                print_unsigned(&signed, policies::describe(&request, genesis.charter.network))
+            }
+            // It keeps no file, since an old freeze would answer that it is accepted long after it has ended.
+            Command::Freeze(Signer { account, key }) => {
+                let mandate = Mandate { account: account.map(|name| name.0), ..Mandate::default() };
+                let (to, amount) = (Box::new(Nobody(Control::Freeze)), Amount::ZERO);
+                let order = Order { to, amount, max_fee: Some(amount), federation: ours, patience, mandate };
+                let request = order.sign(&gateway, &passphrase.unlock(&key)?, |_| {}).await?;
+                if let Err(error) = send(&request).await {
+                    let now = depositor::balance(&gateway, &request.account).await;
+                    now.ok().filter(|it| it.safeguards.frozen).ok_or(error)?;
+                }
+                format
+                    .print_as(&json!({"account": request.account, "frozen": true}), "The account is frozen.")
+            }
+            Command::Cancel { id, signing } => control(Control::Cancel(id), signing).await,
+            Command::CloseOrders { first, last, signing } => {
+                control(Control::CloseOrders(Orders { first, last }), signing).await
+            }
+            Command::Order { account, number } => {
+                let trust = needed_trust()?;
+                let used = proven::order(&gateway, trust, account.0, number, patience).await?;
+                format.print_as(&used, policies::describe(&used.request, trust.genesis.charter.network))
+            }
+            Command::Credit { deposit } => {
+                let it = proven::credit(&gateway, needed_trust()?, deposit, patience).await?;
+                let (amount, account) = (sat(it.amount.to_sat()), AccountName(it.account));
+                format.print_as(
+                    &it,
+                    format!(
+                        "The members vouch that it added {amount} to {account}, by address {}.",
+                        it.number
+                    ),
+                )
             }
             Command::Follow { request, until } => {
                 let request = depositor::read_request(&request)?;
+                if until == Until::Announced
+                    && request.unsigned().is_empty()
+                    && let Some(due) = policies::announce(&gateway, &request, patience).await?
+                {
+                    let text = format!(
+                        "It is announced. From {} on, `custody account follow` has it decided.",
+                        date(due)
+                    );
+                    return format
+                        .print_as(&json!({"status": "announced", "id": request.id, "due_time": due}), text);
+                }
                 let receipt = send(&request).await?;
                 let goal = match (until, request.kind()) {
                     (Until::Broadcast, RequestKind::Withdrawal) => WithdrawalStatus::Broadcast,

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use client::api::AccountName;
 use keys::{KeyFile, SignerKeys};
 use operator::{log::Log, scratch::needs_another_release};
 use service::config::{load, resolve};
@@ -16,11 +17,15 @@ use crate::runtime::block_on;
 #[command(after_help = "\
 Examples:
   custody pause --config /etc/custody/signer.toml
-  custody pause --config /etc/custody/signer.toml --withdraw")]
+  custody pause --config /etc/custody/signer.toml --withdraw
+  custody pause --config /etc/custody/signer.toml --account ll1...,ll1...")]
 pub struct Args {
     /// The configuration of your signer, whose key votes. The signer need not be running.
     #[arg(long, value_name = "FILE", default_value = "signer.toml")]
     config: PathBuf,
+    /// Vote to pause only the payments of these accounts, as `ll1…` or in hex, separated by commas.
+    #[arg(long = "account", value_name = "ACCOUNTS", value_delimiter = ',')]
+    accounts: Vec<AccountName>,
     /// Withdraw your vote. It stands until you do.
     #[arg(long)]
     withdraw: bool,
@@ -33,7 +38,7 @@ pub struct Args {
 }
 
 /// An emergency leaves no time to make a bookmark or to pick a release, so this finds its own way as a node does.
-pub fn run(Args { config: file, withdraw, handover, passphrase, format }: Args) -> Result<()> {
+pub fn run(Args { config: file, accounts, withdraw, handover, passphrase, format }: Args) -> Result<()> {
     service::harden();
     let config: signer::Config = load(&file)?;
     let configured = config.passphrase_file.map(|path| resolve(&file, &path));
@@ -46,13 +51,20 @@ pub fn run(Args { config: file, withdraw, handover, passphrase, format }: Args) 
     }
     let outcome = block_on(async {
         let mut log = Log::start(federation).await?;
-        let vote = operator::pause::vote(&mut log, &keys, !withdraw).await;
+        let accounts = Vec::from_iter(accounts.iter().map(|name| name.0));
+        let vote = operator::pause::vote(&mut log, &keys, &accounts, !withdraw).await;
         // The signer may have been down through the upgrade, and have no snapshot that the next release can read.
         if needs_another_release(&vote) {
             log.into_last_snapshot().await?.save_as_signer(scratch.create()?, &keys.identity)?;
             return vote.map(drop);
         }
-        format.print(&log.mark(vote?).await)
+        let vote = vote?;
+        for account in accounts {
+            let voters =
+                Vec::from_iter(log.state().account_pause_voters(&account).map(|card| card.name.clone()));
+            eprintln!("Votes to pause {}: {}.", AccountName(account), client::words::names(&voters));
+        }
+        format.print(&log.mark(vote).await)
     });
     finish(outcome, scratch)
 }

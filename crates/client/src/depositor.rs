@@ -18,9 +18,10 @@ use tokio::time::Instant;
 use crate::Client;
 use crate::api::{
     Account, AccountName, Found, Orphaned, Quote, Recipient, RequestKind, SearchQuery, SignedRequest,
-    Withdrawal, WithdrawalStatus, script_of,
+    Withdrawal, WithdrawalStatus, script_for, script_of,
 };
 use crate::canvass::{ask_each, unanimous, until_unanimous};
+use crate::policies::Mandate;
 use crate::trust::Trust;
 use crate::words::sat;
 use crate::{ownership, proven};
@@ -48,6 +49,8 @@ pub struct Order {
     pub federation: Option<Digest>,
     /// How long to wait for a quote from gateways that are catching up, or all down.
     pub patience: Duration,
+    /// On whose authority it is signed.
+    pub mandate: Mandate,
 }
 
 impl Order {
@@ -61,11 +64,12 @@ impl Order {
         file: &Path,
         tell: impl Fn(&Price),
     ) -> Result<SignedRequest> {
-        let Self { to, amount, max_fee, federation, patience } = self;
+        let (&Self { amount, max_fee, .. }, draft) = (&self, self.draft(key)?);
         let saved = || {
             let request = read_request(file)?;
-            let same = (request.account, request.amount) == (Key::from(key.0.public()), amount)
-                && request.address == to.to_string();
+            let same = (request.account, request.amount, &request.terms)
+                == (draft.account, amount, &draft.terms)
+                && request.address == self.to.to_string();
             ensure!(same, "{} holds another request; use a new file for each", file.display());
             if max_fee.zip(request.max_fee).is_some_and(|(asked, signed)| signed > asked) {
                 return Err(Withheld(request).into());
@@ -75,7 +79,38 @@ impl Order {
         if file.try_exists()? {
             return saved();
         }
-        let (federation, price) = terms(gateway, &*to, amount, federation, patience).await?;
+        let request = self.sign(gateway, key, tell).await?;
+        match files::write(
+            file,
+            "A signed request. However often it is sent, it is paid at most once.",
+            &request,
+        ) {
+            // Another run of this command has been quicker. To sign into another file would pay twice.
+            Err(_) if read_request(file).is_ok_and(|other| other.id != request.id) => saved(),
+            written => written.map(|()| request),
+        }
+    }
+
+    /// What it asks for, but for the id and the bound.
+    fn draft(&self, key: &AccountKey) -> Result<Request> {
+        let mut mandate = self.mandate.clone();
+        mandate.terms.control = self.to.control().cloned();
+        let ((account, terms), amount) = (mandate.for_key(key.0.public().into())?, self.amount);
+        let (id, script) =
+            (RequestId::new(Default::default(), [0; 10]), script_for(amount, self.to.script()));
+        let draft = Request { account, id, amount, max_fee: Some(Amount::ZERO), script, terms };
+        Ok(draft.check_terms().map(|()| draft)?)
+    }
+
+    /// A new request, which is kept nowhere. That is only for what can do no harm twice.
+    pub async fn sign(
+        &self,
+        gateway: &Client,
+        key: &AccountKey,
+        tell: impl Fn(&Price),
+    ) -> Result<SignedRequest> {
+        let (&Self { amount, max_fee, federation, patience, .. }, draft) = (self, self.draft(key)?);
+        let (federation, price) = terms(gateway, &*self.to, amount, federation, patience).await?;
         let (fee, limit) = (price.lowest_fee, max_fee.unwrap_or(ceiling(amount)));
         ensure!(
             fee <= limit || price.unanswered == 0,
@@ -91,16 +126,9 @@ impl Order {
         );
         let max_fee = max_fee.unwrap_or(price.max_fee);
         tell(&Price { max_fee, ..price });
-        let request = SignedRequest::new(&federation, &key.0, &*to, amount, Some(max_fee));
-        match files::write(
-            file,
-            "A signed request. However often it is sent, it is paid at most once.",
-            &request,
-        ) {
-            // Another run of this command has been quicker. To sign into another file would pay twice.
-            Err(_) if read_request(file).is_ok_and(|other| other.id != request.id) => saved(),
-            written => written.map(|()| request),
-        }
+        let request =
+            Request { id: self.mandate.date(gateway, &draft).await?, max_fee: Some(max_fee), ..draft };
+        Ok(SignedRequest::signed_by(&key.0, &federation, request, self.to.to_string()))
     }
 }
 
@@ -146,24 +174,26 @@ impl Withheld {
 /// One gateway's word on a request of any kind: its number and its price, or why it was refused.
 async fn decision(gateway: &Client, request: &SignedRequest) -> Result<Result<(Sequence, Amount), String>> {
     const UNDECIDED: &str = "a gateway knows of no decision";
-    let (ours, payee) = ((request.account, request.id, request.amount), request.address.parse().ok());
+    let (ours, payee) =
+        (|fee| (request.account, request.id, paid(request, fee)), request.address.parse().ok());
     let payee = payee.map(|AccountName(it)| it);
     let (is_ours, is_refused, sequence, fee, reason) = match request.kind() {
         RequestKind::Withdrawal => {
             let it = gateway.withdrawal(&request.account, request.id).await?.context(UNDECIDED)?;
-            let is_ours = (it.account, it.id, it.amount) == ours
+            let is_ours = (it.account, it.id, it.amount) == ours(it.fee)
                 && it.address.is_none_or(|address| address == request.address);
             (is_ours, it.status == WithdrawalStatus::Refused, it.sequence, it.fee, it.reason)
         }
         RequestKind::Transfer => {
             let it = gateway.transfer(&request.account, request.id).await?.context(UNDECIDED)?;
-            let is_ours = (it.account, it.id, it.amount) == ours && Some(it.to) == payee;
+            let is_ours = (it.account, it.id, it.amount) == ours(it.fee) && Some(it.to) == payee;
             (is_ours, it.status == WithdrawalStatus::Refused, it.sequence, it.fee, it.reason)
         }
-        RequestKind::Opening => {
+        RequestKind::Opening | RequestKind::Control => {
             let it = decided_opening(gateway, request).await?.context(UNDECIDED)?;
-            let sequence = it.number.map(|number| Sequence(number.0.into()));
-            (it.request.opens() == payee, it.reason.is_some(), sequence, it.fee, it.reason)
+            let sequence = Sequence(it.number.map_or(0, |number| number.0.into()));
+            let is_ours = (it.request.opens(), &it.request.terms) == (payee, &request.terms);
+            (is_ours, it.reason.is_some(), Some(sequence), it.fee, it.reason)
         }
     };
     ensure!(is_ours, "a gateway has other contents under its id");
@@ -173,7 +203,13 @@ async fn decision(gateway: &Client, request: &SignedRequest) -> Result<Result<(S
     Ok(Ok((sequence.context("a gateway names no number")?, fee)))
 }
 
-/// The fields of the events `address_opened` and `refused`.
+/// What a request's recipient gets at this price.
+fn paid(request: &SignedRequest, fee: Amount) -> Amount {
+    let included = request.terms.as_ref().filter(|terms| terms.includes_fee).map_or(Amount::ZERO, |_| fee);
+    request.amount.checked_sub(included).unwrap_or_default()
+}
+
+/// The fields of the events `address_opened`, `controlled` and `refused`.
 #[derive(Deserialize)]
 struct DecidedOpening {
     request: Request,
@@ -183,11 +219,13 @@ struct DecidedOpening {
     reason: Option<Refusal>,
 }
 
-/// Only a search finds an opening by its id. Other accounts may have used the same id.
+/// Only a search finds an opening or a control by its id. Other accounts may have used the same id.
 async fn decided_opening(gateway: &Client, request: &SignedRequest) -> Result<Option<DecidedOpening>> {
     let query = SearchQuery { q: request.id.to_string(), after: None, limit: Some(1_000) };
     let mut openings = gateway.search(&query).await?.items.into_iter().filter_map(|found| match found {
-        Found::Event(event) => serde_json::from_value::<DecidedOpening>(event.fields.into()).ok(),
+        Found::Event(event) if event.kind != "announced" => {
+            serde_json::from_value::<DecidedOpening>(event.fields.into()).ok()
+        }
         _ => None,
     });
     Ok(openings.find(|it| (it.request.account, it.request.id) == (request.account, request.id)))
@@ -291,6 +329,13 @@ type Offer = (Digest, Quote);
 
 async fn offer(gateway: &Client, to: &dyn Recipient, amount: Amount, ours: Option<Digest>) -> Result<Offer> {
     let status = gateway.status().await?;
+    if let Some(control) = to.control() {
+        let fee = control.price(status.withdrawal_fee.min(Amount::ONE_BTC));
+        return Ok((
+            status.federation_id,
+            Quote { position: status.position, fee, max_fee: fee, deferral: None },
+        ));
+    }
     ensure!(script_of(&to.to_string(), status.network).is_some(), "that is no address on {}", status.network);
     let quote = gateway.quote(to, amount).await;
     // Its refusal would say nothing about ours.
@@ -517,7 +562,7 @@ pub async fn follow(
 ) -> Result<Withdrawal> {
     let fits_receipt = |it: &Withdrawal| {
         it.status != WithdrawalStatus::Refused
-            && (it.account, it.id, it.amount) == (request.account, request.id, request.amount)
+            && (it.account, it.id, it.amount) == (request.account, request.id, paid(request, receipt.fee))
             && (it.sequence, it.fee) == (Some(receipt.sequence), receipt.fee)
     };
     let (mut told, mut agreed_at) = (None, Instant::now());
@@ -571,8 +616,11 @@ pub async fn follow(
 /// An account's balance, if every gateway gives it. Nothing proves one.
 pub async fn balance(gateways: &Client, account: &Key) -> Result<Account> {
     let ask = async |gateway: &Client| Ok(gateway.account(account).await?);
-    let answers =
-        until_unanimous(gateways, BALANCE_PATIENCE, ask, |it| (it.account, it.balance, it.available)).await;
+    let gist = |Account { account, balance, available, safeguards: it, .. }: &Account| {
+        let announced = Vec::from_iter(it.announced.iter().map(|it| it.request.clone()));
+        (*account, *balance, *available, it.policy.clone(), it.frozen, it.paused, announced)
+    };
+    let answers = until_unanimous(gateways, BALANCE_PATIENCE, ask, gist).await;
     let advice =
         "the balance is not known until every gateway gives the same, so ask only those that you trust";
     let mut answers = answers.context(advice)?;
@@ -634,8 +682,14 @@ mod tests {
         files::write(&file, "A request.", &saved).unwrap();
         for (bound, is_sent) in [(None, true), (Some(9_000), true), (Some(8_999), false)] {
             let max_fee = bound.map(Amount::from_sat);
-            let order =
-                Order { to: Box::new(to()), amount, max_fee, federation: None, patience: Duration::ZERO };
+            let order = Order {
+                to: Box::new(to()),
+                amount,
+                max_fee,
+                federation: None,
+                patience: Duration::ZERO,
+                mandate: Mandate::default(),
+            };
             let request = order.request(&Client::new([""]), &key, &file, |_| {}).await;
             assert_eq!(request.ok().map(|it| it.id), is_sent.then_some(saved.id), "{bound:?}");
         }

@@ -5,7 +5,7 @@
 //! | [`api`] | What does the API take and give? |
 //! | [`Client`] | How does a request get through, if only one of several gateways is honest? |
 //! | [`trust`], [`proven`], [`ownership`] | Which of their answers are proven, from the genesis file alone? |
-//! | [`instructions`], [`depositor`] | What does `custody account` do with those? |
+//! | [`instructions`], [`depositor`], [`policies`] | What does `custody account` do with those? |
 
 pub mod api;
 pub mod canvass;
@@ -13,6 +13,7 @@ pub mod depositor;
 mod gateways;
 pub mod instructions;
 pub mod ownership;
+pub mod policies;
 pub mod proven;
 pub mod trust;
 pub mod words;

@@ -101,14 +101,15 @@ async fn prove(
             let opening = word?
                 .request
                 .context("it is older than the gateway's history: ask an older gateway, or open another")?;
+            let request = opening.request(&owner);
             let read = move |proof: &Proof, root: Root| {
-                let fate = proof.fate(root, &opening.request(&owner))?;
+                let fate = proof.fate(root, &request)?;
                 let is_its_own =
                     matches!(fate, Fate::Accepted(Sequence(opened), _) if opened == u64::from(number.0));
                 ensure!(is_its_own, "the members do not vouch for the gateway's word");
                 Ok(())
             };
-            proven::check(gateway, Some((opening.account, opening.id)), &trust, read).await
+            proven::check(gateway, &format!("/{}/{}", opening.account, opening.id), &trust, read).await
         };
         let answers = unopposed(gateways, patience, prove_at, |_| (), |it| it.1.is_full()).await?;
         let is_unheard = |it: &Client| deniers().contains(it.url(0)) && heard.insert(it.url(0).to_owned());

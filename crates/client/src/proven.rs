@@ -10,16 +10,20 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bitcoin::Address;
+use bitcoin::{Address, OutPoint};
 use federation::{
-    Entry, Key, Position, RequestId,
+    Entry, Key, Position,
     proof::{Proof, Root},
     settlement::Memo,
-    sheets::Fate,
+    sheets::{Credit, Fate},
+    terms::Control,
 };
 
 use crate::trust::{Trust, Weight};
-use crate::{Client, api::SignedRequest};
+use crate::{
+    Client,
+    api::{SignedRequest, UsedOrder},
+};
 use crate::{
     canvass::unopposed,
     instructions::{Halted, Instructions},
@@ -61,7 +65,7 @@ pub async fn instructions(
             let key = sheet.active.context("the members vouch that the federation is halted")?;
             Ok((key, Moment { position: sheet.position, is_running: proof.rules_out_a_halt() }))
         };
-        let ((key, proven_at), weight) = check(gateway, None, trust, read).await?;
+        let ((key, proven_at), weight) = check(gateway, "", trust, read).await?;
         let proven = Address::from_script(&key.script(), trust.genesis.charter.network)?.to_string();
         ensure!(
             instructions.address == proven,
@@ -106,13 +110,13 @@ pub async fn fate(
         signed.request(trust.genesis.charter.network).context("the address is of another network")?;
     // The members would truly vouch that what nobody has signed was never paid.
     ensure!(
-        Entry::open(&request.seal(&signed.signature), &trust.genesis.id).is_ok(),
+        Entry::open(&request.seal_with(&signed.signature, &signed.further()), &trust.genesis.id).is_ok(),
         "the request is not signed for this federation, so its file is damaged or is another federation's"
     );
     let trust = &trust.refresh(gateways).await;
     let ask = async |gateway: &Client| {
         let request = request.clone();
-        check(gateway, Some((signed.account, signed.id)), trust, move |proof, root| {
+        check(gateway, &format!("/{}/{}", signed.account, signed.id), trust, move |proof, root| {
             Ok(proof.fate(root, &request)?)
         })
         .await
@@ -122,14 +126,62 @@ pub async fn fate(
     Ok(trust.believe(unopposed(gateways, patience, ask, acceptance, |it| it.1.is_full()).await?)?[0])
 }
 
+/// What a deposit has added to which account.
+pub async fn credit(
+    gateways: &Client,
+    trust: &Trust,
+    deposit: OutPoint,
+    patience: Duration,
+) -> Result<Credit> {
+    let (trust, subject) =
+        (&trust.refresh(gateways).await, format!("/deposits/{}/{}", deposit.txid, deposit.vout));
+    let ask = async |gateway: &Client| {
+        let claimed = gateway.proof_of(&subject, Default::default()).await?.credit;
+        let credit = Credit { deposit, ..claimed.context("a gateway names no credit")? };
+        check(gateway, &subject, trust, move |proof, root| {
+            Ok(proof.check_credit(root, &credit).map(|()| credit)?)
+        })
+        .await
+    };
+    let answers = unopposed(gateways, patience, ask, |it| it.0, |it| it.1.is_full()).await;
+    Ok(answers.and_then(|it| trust.believe(it)).context("no credit is proven, so mint nothing for it")?[0])
+}
+
+/// The request that has used an account's order number.
+pub async fn order(
+    gateways: &Client,
+    trust: &Trust,
+    account: Key,
+    order: u64,
+    patience: Duration,
+) -> Result<UsedOrder> {
+    let trust = &trust.refresh(gateways).await;
+    let ask = async |gateway: &Client| {
+        let used = gateway.order(&account, order).await?.context("a gateway says that it is unused")?;
+        let closes = matches!(used.request.control(), Some(Control::CloseOrders(it)) if [it.first, it.last].contains(&order));
+        ensure!(
+            used.request.account == account && (closes || used.request.order() == Some(order)),
+            "a gateway names no request that proves its use. Of a closed run, only the ends are proven to be unpaid"
+        );
+        let subject = format!("/{account}/{}", used.request.id);
+        let read = move |proof: &Proof, root: Root| {
+            let is_true = proof.fate(root, &used.request)? == Fate::Accepted(used.sequence, used.fee);
+            is_true.then(|| used.clone()).context("the members do not vouch for the gateway's word")
+        };
+        check(gateway, &subject, trust, read).await
+    };
+    let answers = unopposed(gateways, patience, ask, |it| it.0.request.clone(), |it| it.1.is_full()).await;
+    Ok(answers.and_then(|it| trust.believe(it)).context("no use of this order number is proven")?.remove(0))
+}
+
 /// What a gateway's proof shows, and how far we trust those who have signed it.
 pub(crate) async fn check<T: Send + 'static>(
     gateway: &Client,
-    request: Option<(Key, RequestId)>,
+    subject: &str,
     trust: &Arc<Trust>,
     read: impl Fn(&Proof, Root) -> Result<T> + Clone + Send + 'static,
 ) -> Result<(T, Weight)> {
     let scales = Arc::clone(trust);
     let judge = move |proof: &Proof, root: Root| Ok((read(proof, root)?, scales.weigh(proof)));
-    trust.examine(gateway, request, judge).await
+    trust.examine(gateway, subject, judge).await
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use federation::proof::{BadProof, Incumbent, Proof, Root};
-use federation::{AddressNumber, Genesis, Key, RequestId};
+use federation::{AddressNumber, Genesis};
 use service::files;
 use tokio::task::spawn_blocking;
 
@@ -79,7 +79,7 @@ impl Trust {
     }
 
     async fn shown_by(&self, gateway: &Client) -> Result<Incumbent> {
-        self.examine(gateway, None, |proof, root| Ok(proof.incumbent(root)?)).await
+        self.examine(gateway, "", |proof, root| Ok(proof.incumbent(root)?)).await
     }
 
     /// Fetches a proof, and judges it on another thread, so that a liar's long one holds up no other gateway's. It asks for
@@ -88,12 +88,12 @@ impl Trust {
     pub(crate) async fn examine<T: Send + 'static>(
         &self,
         gateway: &Client,
-        request: Option<(Key, RequestId)>,
+        subject: &str,
         judge: impl Fn(&Proof, Root) -> Result<T> + Clone + Send + 'static,
     ) -> Result<T> {
         let from = async |known: Incumbent| {
             let query = ProofQuery { since: Some(known.term.ceremony) };
-            let bytes = gateway.proof_since(query, request).await?.proof;
+            let bytes = gateway.proof_of(subject, query).await?.proof;
             let (id, judge) = (self.genesis.id, judge.clone());
             anyhow::Ok(
                 spawn_blocking(move || judge(&Proof::from_bytes(&bytes)?, Root::at(&id, &known))).await?,

@@ -18,7 +18,7 @@ use sha2::{Digest as _, Sha256};
 
 use self::{column::Column, keys::Keys};
 use crate::{
-    Digest, Key,
+    Digest, Key, Request,
     genesis::BalancesFile,
     page::{Page, SLOTS},
 };
@@ -193,7 +193,7 @@ impl Accounts {
         self.addresses
     }
 
-    /// How many of an account's requests have been refused since its balance last changed, which always costs a fee.
+    /// How many of a [signer](Request::signer)'s requests have been refused since it last paid or its own balance changed.
     ///
     /// No rule depends on this. Queues serve the account with the fewest first, so one whose requests come to nothing
     /// sinks behind those that pay. A request is refused only once, so no replay adds to it.
@@ -201,11 +201,15 @@ impl Accounts {
         self.refusals.get(account).copied().unwrap_or(0)
     }
 
-    pub(crate) fn count_refusal(&mut self, account: Key) {
+    pub(crate) fn count_refusal(&mut self, request: &Request) {
         // A lying leader can order the requests of any number of strangers.
-        if self.balance(&account).is_some() {
-            self.refusals.insert(account, self.refusals(&account).saturating_add(1));
+        if self.balance(&request.account).is_some() {
+            self.refusals.insert(request.signer(), self.refusals(&request.signer()).saturating_add(1));
         }
+    }
+
+    pub(crate) fn forget_refusals(&mut self, signer: &Key) {
+        self.refusals.remove(signer);
     }
 
     /// The sum of all balances, as kept along the way.

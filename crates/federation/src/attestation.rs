@@ -67,6 +67,7 @@ enum Decision {
     Accepted(Key, [u8; 16]),
     Refused(Key, [u8; 16]),
     Planned(Txid),
+    Announced(Key, [u8; 16]),
 }
 
 impl Decision {
@@ -80,12 +81,10 @@ impl Decision {
             Event::BlockSettled { hash, .. } => Self::Settled(*hash),
             Event::Halted { height, .. } => Self::Halted(*height),
             Event::DepositCredited { deposit, .. } => Self::Credited(deposit.outpoint, deposit.account),
-            Event::Accepted { request, .. }
-            | Event::Transferred { request, .. }
-            | Event::AddressOpened { request, .. } => named(request, Self::Accepted),
+            Event::Announced { request, .. } => named(request, Self::Announced),
             Event::Refused { request, .. } => named(request, Self::Refused),
             Event::Planned { transaction, .. } => Self::Planned(transaction.txid),
-            _ => return None,
+            _ => named(event.accepted()?.0, Self::Accepted),
         })
     }
 }

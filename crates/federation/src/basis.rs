@@ -55,9 +55,9 @@ impl State {
             }
             Statement::Report(report) => Some(Basis(self.block_name(report.position)?.into())),
             Statement::Checkpoint(checkpoint) => Some(Basis(self.block_name(checkpoint.position)?.into())),
-            Statement::Pause { position, .. } | Statement::Remoteness { position, .. } => {
-                Some(Basis(self.block_name(*position)?.into()))
-            }
+            Statement::Pause { position, .. }
+            | Statement::PauseAccounts { position, .. }
+            | Statement::Remoteness { position, .. } => Some(Basis(self.block_name(*position)?.into())),
             Statement::Signed { number, .. } => {
                 Some(Basis(self.vault.flight(*number)?.planned.txid[..].into()))
             }

@@ -187,7 +187,7 @@ impl State {
     /// may only deal its shares.
     pub fn may_say(&self, entry: &Entry) -> bool {
         match entry.body() {
-            Body::Request(_) => true,
+            Body::Request(request) => self.may_ask(request),
             Body::Statement(Statement::Dealing { ceremony, .. } | Statement::Escrow { ceremony, .. })
                 if self.bequests.running == Some(*ceremony) =>
             {

@@ -4,11 +4,12 @@
 //! its id, then 128 bits of the hash of its id and account. A collision would pay nothing twice, but it would skip the
 //! later request with no refusal. So it must be too dear even for an attacker who chooses both requests.
 
+use bitcoin::OutPoint;
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
+use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Key, Request, RequestId, Timestamp,
+    Digest, Key, Request, RequestId, Timestamp,
     page::Page,
     paged_set::{PagedSet, Record},
 };
@@ -31,6 +32,12 @@ impl Mark {
             time: *id.as_bytes().first_chunk().expect("an id starts with its time"),
             hash: *hash.first_chunk().expect("a hash has 32 bytes"),
         }
+    }
+
+    /// The mark of this deposit's credit. It has the time 0, and no request's hash.
+    pub fn of_deposit(deposit: &OutPoint) -> Self {
+        let hash = Digest::of("custody/deposit/v1", deposit);
+        Self { time: [0; 6], hash: *hash.0.first_chunk().expect("a hash has 32 bytes") }
     }
 
     pub(crate) fn time(&self) -> Timestamp {

@@ -1,5 +1,5 @@
 //! What is written on the log: `kind (1) ‖ author (32) ‖ signature (64) ‖ body`. A request's body starts with
-//! 64 bytes of [`Hints`], which follow from the author and the signature. A statement's body ends with its [`Basis`].
+//! 64 bytes of [`Hints`], which follow from its first signer and the signature. A statement's body ends with its [`Basis`].
 //!
 //! The bulletin is trusted for order and rough time only, so every node checks every signature itself. A
 //! node gets an [`Entry`] only from [`Entry::open`] or [`Entry::open_all`], which do. That needs no state.
@@ -15,6 +15,7 @@ use crate::{
     ceremony::Findings,
     motion::Motion,
     planner::Timing,
+    request::{FLAT, WITH_MAX_FEE, WITH_TERMS},
     settlement::{Chunk, Observation, Report},
 };
 
@@ -23,8 +24,6 @@ pub const MAX_ENTRY_LEN: usize = 128 * 1024;
 /// Where the signature starts, and where the body does.
 const SIGNATURE_AT: usize = 1 + 32;
 const BODY_AT: usize = SIGNATURE_AT + 64;
-/// The first byte of a request that has a `max_fee`. In all else it is a [`Kind::Request`].
-const REQUEST_WITH_MAX_FEE: u8 = 2;
 
 /// What a statement is [bound to](crate::basis). It is the last bytes of the entry, and at most a hash long.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +47,7 @@ impl Seal {
     }
 }
 
-/// The first byte of an entry.
+/// Who speaks in an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     /// A depositor's request.
@@ -96,6 +95,8 @@ pub enum Statement {
     Pause { position: Position, pause: bool },
     /// A member that has seen the log up to `position` has these round trips to a ceremony's members. 0 is unknown.
     Remoteness { position: Position, ceremony: CeremonyId, ms: Vec<u16> },
+    /// A member that has seen the log up to `position` votes to pause these accounts, or withdraws those votes.
+    PauseAccounts { position: Position, accounts: Vec<Key>, pause: bool },
 }
 
 impl Statement {
@@ -131,11 +132,20 @@ impl Statement {
 }
 
 impl Request {
-    /// The bytes to append to the log, given the account's signature on [`Request::message`].
+    /// The bytes to append to the log, given its one signer's signature on [`Request::message`].
     pub fn seal(&self, signature: &Signature) -> Vec<u8> {
-        let hints = Hints::of(&self.account.0, signature);
-        let kind = if self.max_fee.is_some() { REQUEST_WITH_MAX_FEE } else { Kind::Request as u8 };
-        frame(kind, &self.account, signature, &[hints.0.as_flattened(), &self.body()].concat())
+        self.seal_with(signature, &[])
+    }
+
+    /// The same, given also the further signers' signatures in their order.
+    pub fn seal_with(&self, signature: &Signature, further: &[u8]) -> Vec<u8> {
+        let hints = Hints::of(&self.signer().0, signature);
+        frame(
+            self.version().0,
+            &self.account,
+            signature,
+            &[hints.0.as_flattened(), &self.body(), further].concat(),
+        )
     }
 }
 
@@ -182,7 +192,7 @@ impl Entry {
     /// The kind and author that some bytes claim, unchecked: enough to turn a stranger away cheaply.
     pub fn claim(bytes: &[u8]) -> Result<(Kind, Key), BadEntry> {
         let kind = match bytes.first() {
-            Some(&(0 | REQUEST_WITH_MAX_FEE)) => Kind::Request,
+            Some(&(FLAT | WITH_MAX_FEE | WITH_TERMS)) => Kind::Request,
             Some(1) => Kind::Statement,
             _ => return Err(BadEntry::Malformed),
         };
@@ -193,7 +203,7 @@ impl Entry {
     /// Decodes an entry and checks its signature.
     pub fn open(bytes: &[u8], federation: &Digest) -> Result<Self, BadEntry> {
         let (entry, claim) = Self::decode(bytes, federation)?;
-        let is_signed = entry.author.signed(&Digest(claim.message), &entry.signature);
+        let is_signed = Key(claim.key).signed(&Digest(claim.message), &entry.signature);
         entry.judge(&claim, is_signed)
     }
 
@@ -230,18 +240,24 @@ impl Entry {
         let (kind, author) = Self::claim(bytes)?;
         let (signature, body) = bytes[SIGNATURE_AT..].split_at_checked(64).ok_or(BadEntry::Malformed)?;
         let signature = Signature::from_slice(signature).map_err(|_| BadEntry::Malformed)?;
-        let (message, hints, body, basis) = match kind {
+        let (signer, message, hints, body, basis) = match kind {
             Kind::Request => {
                 let (key_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
                 let (nonce_y, body) = body.split_first_chunk().ok_or(BadEntry::Malformed)?;
                 let hints = Hints([*key_y, *nonce_y]);
+                let (request, further) =
+                    Request::from_body(author, bytes[0], body).ok_or(BadEntry::Malformed)?;
+                let (signer, message) = (request.signer(), request.message(federation));
+                let has_signed = |(key, bytes): (&Key, &[u8])| {
+                    Signature::from_slice(bytes).is_ok_and(|signature| key.signed(&message, &signature))
+                };
                 // So nobody can alter an entry, nor make every follower take the square roots after all.
-                if !hints.fit(&author.0, &signature) {
+                if !hints.fit(&signer.0, &signature)
+                    || !request.signers()[1..].iter().zip(further.chunks(64)).all(has_signed)
+                {
                     return Err(BadEntry::Signature);
                 }
-                let request = Request::from_body(author, bytes[0] == REQUEST_WITH_MAX_FEE, body)
-                    .ok_or(BadEntry::Malformed)?;
-                (request.message(federation), hints, Body::Request(request), Basis::default())
+                (signer, message, hints, Body::Request(request), Basis::default())
             }
             Kind::Statement => {
                 let parts = postcard::take_from_bytes(body).ok().filter(|(_, basis)| basis.len() <= 32);
@@ -251,16 +267,16 @@ impl Entry {
                     return Err(BadEntry::Malformed);
                 }
                 let message = statement_message(federation, &author, body);
-                (message, Hints::NONE, Body::Statement(statement), Basis(basis.into()))
+                (author, message, Hints::NONE, Body::Statement(statement), Basis(basis.into()))
             }
         };
         Ok((
             Self { author, signature, body, basis },
-            Claim { key: author.0, message: message.0, signature, hints },
+            Claim { key: signer.0, message: message.0, signature, hints },
         ))
     }
 
-    /// Who signed it.
+    /// Who signed it, or a request's account, for which other [signers](Request::signers) may have.
     pub fn author(&self) -> &Key {
         &self.author
     }

@@ -105,7 +105,7 @@ pub enum Event {
     /// Too few members vote to pause now.
     Unpaused { votes: usize },
 
-    /// A withdrawal is accepted, for good, and its account has paid `fee` on top of the amount. It is paid by `parts`
+    /// A withdrawal is accepted, for good, and its account has paid `fee`, on top of the amount unless its terms include that. It is paid by `parts`
     /// payouts. If those are several, they are planned next. If it is one, `parts` is left out.
     Accepted {
         request: Request,
@@ -212,16 +212,45 @@ pub enum Event {
     PaidEarly { txid_prefix: String, opened: crate::AddressNumber },
     /// A coin that was left can pay for its sweep now. It is free again, and the reserve gets its value back.
     CoinRecovered { epoch: Epoch, coin: Coin },
+
+    /// A request that a quorum has signed begins to wait for `delay_s`, and its account has paid `fee` for that.
+    Announced {
+        request: Request,
+        delay_s: u64,
+        #[schema(value_type = u64)]
+        fee: Amount,
+    },
+    /// An account has changed its policy, frozen itself, cancelled a request or closed order numbers, as the `control` in
+    /// the request's terms says. What that cancels is refused next.
+    Controlled {
+        request: Request,
+        #[schema(value_type = u64)]
+        fee: Amount,
+    },
+    /// A member now votes to pause these accounts, or no longer does.
+    AccountPauseVoted { member: String, accounts: Vec<Key>, pause: bool },
+    /// Enough members now vote to pause this account's payments, or too few do.
+    AccountPaused { account: Key, paused: bool },
 }
 
 impl Event {
     /// The request that this event decides for good.
     pub fn decided(&self) -> Option<&Request> {
         match self {
-            Self::Accepted { request, .. }
-            | Self::Transferred { request, .. }
-            | Self::AddressOpened { request, .. }
-            | Self::Refused { request, .. } => Some(request),
+            Self::Refused { request, .. } => Some(request),
+            _ => self.accepted().map(|(request, ..)| request),
+        }
+    }
+
+    /// The request that this event accepts, with its number among its kind, and its price. Controls all have number 0.
+    pub fn accepted(&self) -> Option<(&Request, Sequence, Amount)> {
+        match self {
+            Self::Accepted { request, sequence, fee, .. }
+            | Self::Transferred { request, sequence, fee, .. } => Some((request, *sequence, *fee)),
+            Self::AddressOpened { request, number, fee, .. } => {
+                Some((request, Sequence(number.0.into()), *fee))
+            }
+            Self::Controlled { request, fee } => Some((request, Sequence(0), *fee)),
             _ => None,
         }
     }

@@ -24,6 +24,18 @@ pub enum Refusal {
     NotAvailable,
     #[error("no withdrawal may be more than a quarter of the outflow limit")]
     OverLimit,
+    #[error("the account's policy does not let these keys do this, or it cannot be announced in time")]
+    NotAllowed,
+    #[error("the payment and its price are more than is left of the account's daily limit")]
+    OverDailyLimit,
+    #[error("the account is frozen until its next change of policy")]
+    Frozen,
+    #[error("the account has cancelled this request while it was announced")]
+    Cancelled,
+    #[error("the account has no open announcement with the id to cancel")]
+    NotAnnounced,
+    #[error("the account has already paid or closed this order number")]
+    OrderUsed,
 }
 
 impl Refusal {
@@ -60,6 +72,19 @@ pub enum Deferral {
     FeesTooHigh,
     #[error("no more addresses can be opened until the members have reported on the ledger again")]
     AwaitingBlock,
+    #[error(
+        "the request is announced, and can be decided once its account's delay has passed and its id's time has come"
+    )]
+    Delayed,
+    #[error(
+        "the request cannot be announced: it lacks a quorum, its account is frozen, cannot pay or has 16 announcements, \
+         its order number is used, or its id is not dated at the end of the delay"
+    )]
+    Unannounced,
+    #[error("the members have voted to pause this account")]
+    AccountPaused,
+    #[error("the account's order numbers have too many gaps; pay or close the missing ones")]
+    OrderGaps,
 }
 
 /// Why a deposit was not credited.

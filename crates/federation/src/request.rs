@@ -3,14 +3,18 @@
 use std::{fmt, str::FromStr};
 
 use bitcoin::{Amount, ScriptBuf};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-use crate::{Digest, Key, Params, Timestamp, settlement::Memo};
+use crate::{Digest, Key, Params, Timestamp, settlement::Memo, terms::Terms};
 
 /// No address has a longer script.
 const MAX_SCRIPT_LEN: usize = 42;
+/// The first byte of a request's entry.
+pub(crate) const FLAT: u8 = 0;
+pub(crate) const WITH_MAX_FEE: u8 = 2;
+pub(crate) const WITH_TERMS: u8 = 3;
 
 /// A UUIDv7. It carries the request's time, and ids sort by that time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
@@ -73,12 +77,13 @@ impl fmt::Display for RequestId {
 
 /// What an account asks for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Request {
-    /// The account that pays, and signs.
+    /// The account that pays. It signs too, unless the terms name other signers.
     pub account: Key,
     /// Chosen by the account, and decided at most once.
     pub id: RequestId,
-    /// Exactly what the recipient gets.
+    /// Exactly what the recipient gets, unless the terms say that it includes the price.
     #[schema(value_type = u64)]
     pub amount: Amount,
     /// The most that the account will pay on top. Without it, that is `withdrawal_fee`.
@@ -87,6 +92,43 @@ pub struct Request {
     /// The recipient's output script. For a transfer, it is the memo that a deposit to the payee would have.
     #[schema(value_type = String)]
     pub script: ScriptBuf,
+    /// Its further terms, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<Box<Terms>>,
+}
+
+/// A stored request's `max_fee` and terms. The first two variants are the `Option` that earlier releases stored.
+#[derive(Serialize, Deserialize)]
+enum Form {
+    Flat,
+    Bounded(Amount),
+    Termed(Option<Amount>, Box<Terms>),
+}
+
+impl Serialize for Request {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let plain = self.max_fee.map_or(Form::Flat, Form::Bounded);
+        let form = self.terms.clone().map_or(plain, |terms| Form::Termed(self.max_fee, terms));
+        (self.account, self.id, self.amount, form, &self.script).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Request {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        let (account, id, amount, form, script) = Deserialize::deserialize(from)?;
+        let (max_fee, terms) = match form {
+            Form::Flat => (None, None),
+            Form::Bounded(max_fee) => (Some(max_fee), None),
+            Form::Termed(max_fee, terms) => (max_fee, Some(terms)),
+        };
+        Ok(Self { account, id, amount, max_fee, script, terms })
+    }
 }
 
 impl Request {
@@ -102,37 +144,50 @@ impl Request {
 
     /// Whether it asks for a payout, and so needs a turn and block space.
     pub fn is_withdrawal(&self) -> bool {
-        self.payee().is_none() && self.opens().is_none()
+        self.payee().is_none() && self.opens().is_none() && self.control().is_none()
     }
 
     /// What the account signs. It covers the whole request, so it also tells two uses of one id apart.
     pub fn message(&self, federation: &Digest) -> Digest {
-        let tag =
-            if self.max_fee.is_some() { "ledgerline/withdrawal/v2" } else { "ledgerline/withdrawal/v1" };
-        Digest(threshold::tagged_hash(tag, &[&federation.0, &self.account.0, &self.body()]))
+        Digest(threshold::tagged_hash(self.version().1, &[&federation.0, &self.account.0, &self.body()]))
+    }
+
+    /// The first byte of its entry, and the tag of its message.
+    pub(crate) fn version(&self) -> (u8, &'static str) {
+        match (&self.terms, self.max_fee) {
+            (Some(_), _) => (WITH_TERMS, "ledgerline/withdrawal/v3"),
+            (None, Some(_)) => (WITH_MAX_FEE, "ledgerline/withdrawal/v2"),
+            (None, None) => (FLAT, "ledgerline/withdrawal/v1"),
+        }
     }
 
     /// The request as it is signed, and as it stands in a log entry after the hints.
     pub(crate) fn body(&self) -> Vec<u8> {
         let bytes = |amount: Amount| amount.to_sat().to_be_bytes();
         let (amount, max_fee) = (bytes(self.amount), self.max_fee.map(bytes));
-        [self.id.as_bytes(), &amount[..], max_fee.as_slice().as_flattened(), self.script.as_bytes()].concat()
+        let terms = self.terms.as_ref().map(crate::encode).unwrap_or_default();
+        [self.id.as_bytes(), &amount[..], max_fee.as_slice().as_flattened(), &terms, self.script.as_bytes()]
+            .concat()
     }
 
-    pub(crate) fn from_body(account: Key, has_max_fee: bool, body: &[u8]) -> Option<Self> {
+    /// The request in what follows an entry's hints, and the signatures of its further signers, which come last.
+    pub(crate) fn from_body(account: Key, version: u8, body: &[u8]) -> Option<(Self, &[u8])> {
         let (id, mut rest) = body.split_first_chunk()?;
         let id = Uuid::from_bytes(*id).try_into().ok()?;
         let mut take_amount = || {
             let bytes = rest.split_off(..8)?.try_into().ok()?;
             Some(Amount::from_sat(u64::from_be_bytes(bytes)))
         };
-        let (amount, max_fee) = (take_amount()?, if has_max_fee { Some(take_amount()?) } else { None });
-        (rest.len() <= MAX_SCRIPT_LEN).then(|| Self {
-            account,
-            id,
-            amount,
-            max_fee,
-            script: rest.to_vec().into(),
-        })
+        let (amount, max_fee) = (take_amount()?, if version == FLAT { None } else { Some(take_amount()?) });
+        let mut request = Self { account, id, amount, max_fee, script: ScriptBuf::new(), terms: None };
+        if version == WITH_TERMS {
+            let (terms, _) = postcard::take_from_bytes(rest).ok()?;
+            // A number can be padded, and anyone could then make a second entry of one request.
+            rest = rest.strip_prefix(&crate::encode(&terms)[..])?;
+            request.terms = Some(terms);
+        }
+        let (script, further) = rest.split_at(rest.len().checked_sub(64 * (request.signers().len() - 1))?);
+        request.script = Some(script).filter(|it| it.len() <= MAX_SCRIPT_LEN)?.to_vec().into();
+        request.check_terms().ok().map(|()| (request, further))
     }
 }

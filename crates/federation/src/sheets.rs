@@ -1,7 +1,7 @@
 //! What the members vouch for to depositors, who check it with a [`Proof`](crate::proof::Proof).
 //!
-//! Every few seconds the state closes a **sheet**: the requests that it has decided, those that have expired, and the
-//! active key. A sheet names earlier ones by their hashes, so whoever believes the newest can check any other. Members
+//! Every few seconds the state closes a **sheet**: the requests that it has decided, those that have expired, the
+//! deposits that it has credited, and the active key. A sheet names earlier ones by their hashes, so whoever believes the newest can check any other. Members
 //! name a sheet in their reports, until a threshold has. So a sheet costs each member at most one more report,
 //! however many depositors ask.
 //!
@@ -11,14 +11,15 @@
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
-use bitcoin::Amount;
+use bitcoin::{Amount, OutPoint};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 pub use crate::decided::Mark;
 use crate::{
-    CeremonyId, Digest, Event, Key, Position, Request, Sequence, State, Timestamp, decided::mark,
-    entry::Seal, reasons::Refusal, settlement::Report,
+    AddressNumber, CeremonyId, Digest, Event, Key, Position, Request, Sequence, State, Timestamp,
+    decided::mark, entry::Seal, reasons::Refusal, settlement::Report,
 };
 
 /// How long a sheet is open. A proof waits for that, and then for the members' next reports.
@@ -116,6 +117,42 @@ pub enum Fate {
     Expired,
 }
 
+/// What a deposit has added to an account's balance, for good. The order of the fields is part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Credit {
+    /// The deposit, as `txid:vout`.
+    #[schema(value_type = String)]
+    pub deposit: OutPoint,
+    /// The account that got it.
+    pub account: Key,
+    /// The number of the address that was paid.
+    pub number: AddressNumber,
+    /// What the account got, which is the deposit less its fee.
+    #[schema(value_type = u64)]
+    pub amount: Amount,
+    /// The block of the log that credited or released it.
+    pub position: Position,
+}
+
+impl Credit {
+    /// The credit that this event of the block at `position` makes, if any.
+    pub fn of(event: &Event, position: Position) -> Option<Self> {
+        let (deposit, account) = match event {
+            Event::DepositCredited { deposit } => (deposit, deposit.account?),
+            Event::DepositReleased { deposit, account } => (deposit, *account),
+            _ => return None,
+        };
+        let amount = deposit.amount - deposit.fee;
+        Some(Self { deposit: deposit.outpoint, account, number: deposit.number, amount, position })
+    }
+
+    /// It stands among the decisions, so that a page's encoding stays as it is.
+    fn line(&self) -> (Mark, Digest, Fate) {
+        let fate = Fate::Accepted(Sequence(0), Amount::ZERO);
+        (Mark::of_deposit(&self.deposit), Digest::of("custody/credit/v1", self), fate)
+    }
+}
+
 impl Page {
     pub(crate) fn hash(&self) -> Digest {
         Digest::of("custody/page/v1", self)
@@ -196,6 +233,11 @@ impl Contents {
     /// The fate of a request, if the page shows it.
     pub(crate) fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
         self.page_for(mark(request))?.fate(federation, request)
+    }
+
+    /// Whether the page shows this very credit.
+    pub fn show(&self, credit: &Credit) -> bool {
+        self.page.decided.contains(&credit.line())
     }
 
     /// Whether the page shows that the request with this mark has expired without being accepted.
@@ -299,20 +341,19 @@ impl State {
     /// Writes a block's decisions on the open sheet, and closes that if it is due.
     pub(crate) fn write_sheet(&mut self, block: &[u8; 32], events: &[Event]) {
         for event in events {
-            let (request, fate) = match event {
-                Event::Accepted { request, sequence, fee, .. }
-                | Event::Transferred { request, sequence, fee, .. } => {
-                    (request, Fate::Accepted(*sequence, *fee))
+            let of = |request: &Request, fate| (mark(request), request.message(&self.id), fate);
+            let line = match (event, event.accepted(), Credit::of(event, self.position)) {
+                (_, Some((request, sequence, fee)), _) => of(request, Fate::Accepted(sequence, fee)),
+                (Event::Refused { request, reason, price }, ..) => {
+                    of(request, Fate::Refused(*reason, *price))
                 }
-                Event::AddressOpened { request, number, fee, .. } => {
-                    self.sheets.lone.push(mark(request));
-                    self.sheets.lone.truncate(MAX_LONE_MARKS);
-                    (request, Fate::Accepted(Sequence(number.0.into()), *fee))
-                }
-                Event::Refused { request, reason, price } => (request, Fate::Refused(*reason, *price)),
+                (.., Some(credit)) => credit.line(),
                 _ => continue,
             };
-            self.sheets.decided.push_back((mark(request), request.message(&self.id), fate));
+            if matches!(event, Event::AddressOpened { .. }) && self.sheets.lone.len() < MAX_LONE_MARKS {
+                self.sheets.lone.push(line.0);
+            }
+            self.sheets.decided.push_back(line);
         }
         let open_ms = if self.reports_seldom() { IDLE_SHEET_MS } else { SHEET_MS };
         if self.sheets.last.as_ref().is_none_or(|last| self.now.since(last.header.time) >= open_ms) {

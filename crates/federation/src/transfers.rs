@@ -35,7 +35,7 @@ impl State {
     pub(crate) fn transfer(&mut self, request: Request, to: Key, fee: Amount) {
         let sequence = self.next_transfer;
         self.next_transfer = sequence + 1;
-        self.accounts.credit(to, request.amount);
+        self.accounts.credit(to, request.paid(fee));
         self.emit(Event::Transferred { request, to, sequence, fee });
     }
 }

@@ -1,6 +1,6 @@
 // What a look-up can find, each as a row of facts.
 
-import { btc, coins, date, empty, h, link, number, pill, short, spread, words } from "./dom.js";
+import { btc, coins, date, duration, empty, h, link, number, pill, short, spread, words } from "./dom.js";
 
 const TONES = { accepted: "warn", broadcast: "busy", settled: "good", credited: "good", held: "warn", refused: "bad" };
 
@@ -32,11 +32,35 @@ const decision = (it) => [
   ["Fee", coins(it.fee)],
 ];
 
+function guarded({ frozen, paused, announced }) {
+  if (frozen) return ["bad", "frozen", "One of its keys has stopped its payments, until the next change of policy."];
+  if (paused) return ["bad", "paused", "The members have paused its payments."];
+  return announced.length ? ["warn", `${announced.length} announced`] : [];
+}
+
+const policy = (it) => [
+  ["Spender", it.spender],
+  ["Daily limit", coins(it.daily_limit)],
+  [`${it.quorum} of the approvers`, it.approvers.join(" ")],
+  ["Delay", duration(1000 * it.delay_s)],
+];
+
+/** A control is a name, or an object with one field of that name. */
+function asks({ amount, terms }) {
+  const control = terms?.control;
+  return control ? words(typeof control === "string" ? control : Object.keys(control)[0]) : `payment of ${coins(amount)}`;
+}
+
 export const RESULTS = {
   account: (it) =>
-    row(`Account with ${coins(it.balance)}`, [], [
+    row(`Account with ${coins(it.balance)}`, guarded(it), [
       ["Key", it.account],
       ["Available", coins(it.available)],
+      ...(it.policy ? policy(it.policy) : []),
+      ["Left of the limit", it.daily_limit_left !== null && coins(it.daily_limit_left)],
+      ["Votes to pause", it.pause_votes.join(", ")],
+      ["Used orders", it.used_orders.map(({ first, last }) => `${first} to ${last}`).join(", ")],
+      ...it.announced.map(({ request, due_time }) => [`Due ${date(due_time)}`, [link(request.id), ` · ${asks(request)}`]]),
     ]),
   deposit: (it) =>
     row(`Deposit of ${coins(it.amount)}`, standing(it, it.status === "credited" ? "Its credit stands." : "It is still held."), [
@@ -46,6 +70,7 @@ export const RESULTS = {
       ["Address", `number ${it.number} of epoch ${it.epoch}`],
       ["Block", number(it.height)],
       ["Fee", coins(it.fee)],
+      ["Proof", it.status === "credited" && h("a", { href: `v1/proof/deposits/${it.txid}/${it.vout}` }, "of its credit")],
     ]),
   withdrawal: (it) =>
     row(`Withdrawal of ${coins(it.amount)}`, standing(it, "It is unpaid until the same payout settles again."), [
@@ -66,6 +91,8 @@ export const RESULTS = {
     return row(`On the log: ${isSettling ? "first settled" : words(it.type)}`, standing, [
       ["When", `${date(it.time)}, position ${number(it.position)}`],
       ["Block", isSettling && number(it.height)],
+      ["Request", it.request?.terms && [link(it.request.account), ` · ${asks(it.request)}`]],
+      ...(it.request?.terms?.control?.policy ? policy(it.request.terms.control.policy) : []),
     ]);
   },
 };

@@ -37,7 +37,7 @@ const LEAST_PLACES: (u64, u64) = (8, 256);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Lane {
     Withdrawals,
-    /// With openings.
+    /// With openings, controls and announcements.
     Transfers,
     /// Those that would not be accepted now, and those of accounts with a refusal since they last paid.
     Doubtful,
@@ -47,18 +47,22 @@ pub(crate) enum Lane {
 pub(crate) fn lanes(state: &State, request: &Request, ticket: u64) -> Vec<(Lane, u64)> {
     let is_sound = state.would_accept(request);
     let refusals =
-        if is_sound { state.accounts().refusals(&request.account).min(MAX_REFUSALS) } else { MAX_REFUSALS };
+        if is_sound { state.accounts().refusals(&request.signer()).min(MAX_REFUSALS) } else { MAX_REFUSALS };
     let doubtful =
         (refusals > 0).then_some((Lane::Doubtful, ticket + u64::from(refusals) * TICKETS_PER_REFUSAL));
-    let own = if request.is_withdrawal() { Lane::Withdrawals } else { Lane::Transfers };
+    let own = if request.is_withdrawal() && !state.would_guard(request) {
+        Lane::Withdrawals
+    } else {
+        Lane::Transfers
+    };
     doubtful.into_iter().chain(is_sound.then_some((own, ticket))).collect()
 }
 
-/// Covers all of a request, and its signature.
+/// Covers all of a request, and its signatures.
 pub(crate) type Name = [u8; 32];
 
-pub(crate) fn name(request: &Request, signature: &Signature) -> Name {
-    threshold::tagged_hash("ticket", &[&request.message(&Digest::default()).0, signature.as_ref()])
+pub(crate) fn name(request: &Request, signature: &Signature, further: &[u8]) -> Name {
+    threshold::tagged_hash("ticket", &[&request.message(&Digest::default()).0, signature.as_ref(), further])
 }
 
 pub(crate) struct Places(Mutex<Inner>);
@@ -116,10 +120,10 @@ impl Places {
         for event in events {
             let (Event::Accepted { request, .. } | Event::Deferred { request, .. }) = event else { continue };
             all += f64::from(request.is_withdrawal());
-            if inner.passed_on.contains(&(request.account, request.id)) {
+            if inner.passed_on.contains(&(request.signer(), request.id)) {
                 own += 1.0;
             } else if matches!(event, Event::Accepted { .. }) {
-                inner.lanes[Lane::Withdrawals as usize].0.count_as_served(request.account);
+                inner.lanes[Lane::Withdrawals as usize].0.count_as_served(request.signer());
             }
         }
         inner.lately = (own, all);
@@ -162,17 +166,17 @@ impl Places {
         inner.calls += 1;
         let ticket = (ticket, inner.calls);
         let (line, per_s) = &mut inner.lanes[lane as usize];
-        let (waiting, older) = line.ahead(&request.account, ticket);
+        let (waiting, older) = line.ahead(&request.signer(), ticket);
         if waiting > SOON_S * *per_s {
             return Err((older / *per_s - 1).min(MAX_RETRY_AFTER_S) as u16);
         }
         let (caller, called) = oneshot::channel();
-        line.join(request.account, ticket, caller);
+        line.join(request.signer(), ticket, caller);
         call(line);
         Ok(Place {
             places: self,
             lane,
-            account: request.account,
+            account: request.signer(),
             id: request.id,
             ticket,
             called,

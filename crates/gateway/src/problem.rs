@@ -18,13 +18,15 @@ pub(crate) enum Fault {
     #[error(transparent)]
     BadAddress(BadAddress),
     #[error(
-        "a withdrawal pays an address, a transfer pays an account, a new deposit address is for an account with the amount 0, and each has its own path"
+        "a withdrawal pays an address, a transfer pays an account, a new deposit address is for an account with the amount 0, a control has no recipient, and each has its own path"
     )]
     WrongRecipient,
     #[error("the request is not signed by its account for this federation")]
     BadSignature,
     #[error("nothing has ever been credited to this account")]
     UnknownAccount,
+    #[error("a signer is no key of the account's present policy, or the id is announced for other contents")]
+    UnknownKey,
     #[error("there is no such {0}")]
     NotFound(&'static str),
     #[error("no deposit address with the number {0} has been opened")]
@@ -78,6 +80,7 @@ impl Fault {
             Self::BadAddress(_) | Self::WrongRecipient => (400, "bad_address".into()),
             Self::BadSignature => (400, "bad_signature".into()),
             Self::UnknownAccount => (400, "unknown_account".into()),
+            Self::UnknownKey => (400, "unknown_key".into()),
             Self::NotFound(_) | Self::Unopened(_) => (404, "not_found".into()),
             Self::Method => (405, "method_not_allowed".into()),
             Self::Conflict => (409, "id_conflict".into()),
@@ -102,6 +105,7 @@ impl Fault {
             position,
             price: None,
             retry_after_s: None,
+            first: None,
         }
     }
 }

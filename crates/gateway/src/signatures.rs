@@ -61,7 +61,7 @@ mod tests {
         let entry = |number: u64| {
             let (account, id) = (secret.public().into(), RequestId::new(Timestamp(number), [0; 10]));
             let script = vec![0; number as usize % 43].into();
-            let request = Request { account, id, amount: Amount::MAX, max_fee: None, script };
+            let request = Request { account, id, amount: Amount::MAX, max_fee: None, script, terms: None };
             let signed_for = if is_forged(number) { Digest([3; 32]) } else { federation };
             request.seal(&secret.sign(&request.message(&signed_for).0))
         };

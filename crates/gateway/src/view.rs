@@ -3,10 +3,13 @@
 use std::sync::{Arc, LazyLock};
 
 use client::api::{List, Page, Problem};
-use federation::{Key, Position, RULES, RequestId, State, sheets::Mark};
+use federation::{Key, Position, RULES, RequestId, State, policies::MAX_ANNOUNCED_LEAD_MS, sheets::Mark};
 use tokio::sync::Semaphore;
 
-use crate::{index::Snapshot, problem::Fault};
+use crate::{
+    index::{Snapshot, Start},
+    problem::Fault,
+};
 
 /// Lists, streams and dashboards get half of the threads that may block, so that none holds up what a request needs.
 static READERS: LazyLock<Semaphore> =
@@ -89,7 +92,13 @@ impl View {
         } else {
             !state.is_mark_decided(mark)
         };
-        if !is_shown {
+        // Only a cancellation decides a future id, and an index that began later has not seen that.
+        let Start { position, time, .. } = self.index.start();
+        let may_be_cancelled =
+            state.guards().of(account).is_some() && id.time() <= time + MAX_ANNOUNCED_LEAD_MS;
+        if !is_shown && position > Position(0) && may_be_cancelled {
+            return Err(self.archived());
+        } else if !is_shown {
             tracing::error!(%account, %id, "the index has lost a record; delete it, and the gateway rebuilds it");
             return Err(Fault::Unrecorded.at(state.position()));
         }

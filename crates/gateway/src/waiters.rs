@@ -66,6 +66,7 @@ mod tests {
             amount: Amount::ZERO,
             max_fee: None,
             script: Default::default(),
+            terms: None,
         };
         let waiters = Waiters::default();
         let (first, copy) = (waiters.join(&request), waiters.join(&request));

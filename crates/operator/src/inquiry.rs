@@ -163,6 +163,7 @@ impl Decision {
             Event::AddressOpened { number, .. } => {
                 (format!("accepted, and opened address {}", number.0), None)
             }
+            Event::Controlled { .. } => ("accepted, as a control of its account".into(), None),
             _ => ("accepted, as a transfer".into(), None),
         };
         let (sat, script) = (request.amount.to_sat(), &request.script);

@@ -134,7 +134,7 @@ fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
         return Err(Refusal::permanent("the entry can no longer have any effect"));
     }
     if !state.may_say(entry) {
-        return Err(Refusal::retry_later("the entry's author no longer serves"));
+        return Err(Refusal::retry_later("the entry's author no longer serves, or is no key of its account"));
     }
     let class = match entry.body() {
         Body::Request(request) => class_of(state, request),
@@ -149,7 +149,8 @@ fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
         }
         Body::Statement(_) => Class::Control,
     };
-    Ok(Admitted { class, author: entry.author().0 })
+    let author = if let Body::Request(request) = entry.body() { request.signer() } else { *entry.author() };
+    Ok(Admitted { class, author: author.0 })
 }
 
 /// Only an accepted request pays a fee, so only one that would be accepted now is bulk. Its account can still spoil it
@@ -157,7 +158,7 @@ fn judge(state: &State, entry: &Entry) -> Result<Admitted, Refusal> {
 /// each refusal puts the account behind all those that have had fewer.
 fn class_of(state: &State, request: &Request) -> Class {
     match state.would_accept(request) {
-        true => Class::Bulk { rank: state.accounts().refusals(&request.account) },
+        true => Class::Bulk { rank: state.accounts().refusals(&request.signer()) },
         false => Class::Doubtful,
     }
 }

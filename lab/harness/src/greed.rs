@@ -131,7 +131,7 @@ impl Flaw {
             Self::None => (now, SMALL_AMOUNT),
         };
         let (id, script) = (RequestId::new(time, rng.r#gen()), ledger::sim::nobody().script_pubkey());
-        Request { account: account.public().into(), id, amount, max_fee: None, script }
+        Request { account: account.public().into(), id, amount, max_fee: None, script, terms: None }
     }
 
     /// The same as an entry.

@@ -129,6 +129,11 @@ fn the_first_seeds_keep_to_the_outflow_limit_and_the_pause() {
 }
 
 #[test]
+fn no_set_of_keys_below_the_quorum_gets_more_than_routine_payments() {
+    (0..8).into_par_iter().map(|seed| Scenario::braked(seed).with_a_thief()).for_each(passes);
+}
+
+#[test]
 fn the_first_seeds_with_numbered_addresses_keep_every_promise() {
     (0..16).into_par_iter().map(|seed| Scenario::draw(seed).with_addresses()).for_each(passes);
 }

@@ -24,7 +24,7 @@ pub struct DepositAddress {
 }
 
 /// The request that opened an address. Its proof shows who owns the number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Opening {
     /// The account that paid, and signed.
     pub account: Key,
@@ -33,15 +33,18 @@ pub struct Opening {
     /// The bound that was signed.
     #[schema(value_type = Option<u64>)]
     pub max_fee: Option<Amount>,
+    /// The further terms that were signed, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<Box<federation::terms::Terms>>,
     /// When it was accepted.
     pub decided_time: Timestamp,
 }
 
 impl Opening {
     /// What was signed, if this is the owner.
-    pub fn request(self, owner: &Key) -> Request {
-        let Self { account, id, max_fee, .. } = self;
-        Request { account, id, amount: Amount::ZERO, max_fee, script: opening_script(owner) }
+    pub fn request(&self, owner: &Key) -> Request {
+        let (&Self { account, id, max_fee, .. }, terms) = (self, self.terms.clone());
+        Request { account, id, amount: Amount::ZERO, max_fee, script: opening_script(owner), terms }
     }
 }
 

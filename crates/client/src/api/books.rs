@@ -77,6 +77,10 @@ pub enum LineKind {
     Disbursement,
     /// It paid for a deposit address, for itself or another account.
     AddressOpened,
+    /// It paid to announce a request.
+    Announcement,
+    /// It paid to change its policy, or to close order numbers.
+    Control,
 }
 
 impl Statement {

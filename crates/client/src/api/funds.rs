@@ -29,6 +29,9 @@ pub struct Account {
     /// The largest withdrawal that the outflow limit allows it now. Null if there is no limit.
     #[schema(value_type = Option<u64>)]
     pub outflow_room: Option<Amount>,
+    /// Its policy, and all else that guards it.
+    #[serde(flatten)]
+    pub safeguards: super::Safeguards,
 }
 
 /// What became of a deposit.

@@ -91,13 +91,17 @@ pub struct Pause {
     pub votes: Vec<String>,
     /// How many it takes. Null until the founding ceremony has ended.
     pub votes_needed: Option<usize>,
+    /// The accounts that are paused by name.
+    #[serde(default)]
+    pub accounts: Vec<Key>,
 }
 
 impl Pause {
     /// As this state has it.
     pub fn of(state: &federation::State) -> Self {
         let votes = state.pause_voters().map(|card| card.name.clone()).collect();
-        Self { paused: state.is_paused(), votes, votes_needed: state.votes_to_pause() }
+        let accounts = state.account_pauses().paused.iter().copied().collect();
+        Self { paused: state.is_paused(), votes, votes_needed: state.votes_to_pause(), accounts }
     }
 }
 
@@ -109,7 +113,11 @@ impl std::fmt::Display for Pause {
             f,
             "{state}. Votes to pause, of which it takes {}: {votes}.",
             self.votes_needed.unwrap_or_default()
-        )
+        )?;
+        match self.accounts.len() {
+            0 => Ok(()),
+            count => write!(f, " Accounts that are PAUSED by name: {count}."),
+        }
     }
 }
 

@@ -11,6 +11,7 @@ mod health;
 mod orphaned;
 mod overview;
 mod pasted;
+mod policies;
 mod problem;
 mod rotation;
 mod transfers;
@@ -27,6 +28,7 @@ pub use health::*;
 pub use orphaned::*;
 pub use overview::*;
 pub use pasted::*;
+pub use policies::*;
 pub use problem::*;
 pub use rotation::*;
 use serde::{Deserialize, Serialize};
@@ -112,6 +114,9 @@ pub struct EncodedProof {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^([0-9a-f]{2})+$")]
     pub proof: Vec<u8>,
+    /// For a deposit: the credit to check it against.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credit: Option<federation::sheets::Credit>,
 }
 
 /// One of the state machine's events.

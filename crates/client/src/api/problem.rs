@@ -5,7 +5,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use federation::{Amount, Position};
+use federation::{Amount, Position, RequestId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,13 +25,15 @@ pub struct Problem {
     pub status: u16,
     /// A stable name for what went wrong.
     ///
-    /// - 400: `malformed`, `too_large`, `bad_address`, `bad_signature`, `unknown_account`
+    /// - 400: `malformed`, `too_large`, `bad_address`, `bad_signature`, `unknown_account`, `unknown_key`
     /// - 404 and 405: `not_found`, `method_not_allowed`
     /// - 409: `id_conflict`
     /// - 422: `bad_destination`, `dust`, `insufficient_balance`, `not_available`, `fee_too_low`,
-    ///   `insufficient_liquidity`, `reserve_low`, `over_limit`, `expired`
+    ///   `insufficient_liquidity`, `reserve_low`, `over_limit`, `expired`, `not_allowed`, `over_daily_limit`, `frozen`,
+    ///   `cancelled`, `not_announced`, `order_used`
     /// - 503: `catching_up`, `busy`, `undecided`, `archived`, `unbalanced`, `founding`, `halted`, `short`,
-    ///   `overloaded`, `fees_too_high`, `paused`, `future_id`, `coins_in_flight`, `awaiting_signatures`, `awaiting_block`, `limited`
+    ///   `overloaded`, `fees_too_high`, `paused`, `future_id`, `coins_in_flight`, `awaiting_signatures`, `awaiting_block`, `limited`,
+    ///   `delayed`, `unannounced`, `account_paused`, `order_gaps`
     pub code: String,
     /// The same for people. Its wording may change.
     pub detail: String,
@@ -44,6 +46,9 @@ pub struct Problem {
     /// With `busy`, if the request has kept its place in line: after how many seconds its turn will be near.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retry_after_s: Option<u16>,
+    /// With `order_used`: the request that has used the number, unless this gateway lacks that past.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first: Option<Box<RequestId>>,
 }
 
 impl Problem {
@@ -57,7 +62,7 @@ impl Problem {
         matches!(
             &*self.code,
             "future_id" | "coins_in_flight" | "awaiting_signatures" | "awaiting_block" | "limited"
-        )
+        ) || matches!(&*self.code, "delayed" | "unannounced" | "account_paused" | "order_gaps")
     }
 }
 

@@ -1,6 +1,6 @@
 //! Asking for a withdrawal or a transfer, and following a withdrawal.
 
-use std::fmt::Display;
+use std::{collections::BTreeMap, fmt::Display};
 
 use bitcoin::{
     Address, Amount, Network, ScriptBuf, Txid, address::NetworkUnchecked, secp256k1::schnorr::Signature,
@@ -9,6 +9,7 @@ use federation::{
     Digest, Height, Key, Position, Request, RequestId, Sequence, Timestamp,
     addresses::opening_script,
     settlement::Memo,
+    terms::{Control, Terms},
     withdrawals::{Deferral, Refusal},
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,30 @@ use super::{AccountName, Orphaned};
 pub trait Recipient: Display {
     /// What is signed for it.
     fn script(&self) -> ScriptBuf;
+
+    /// What the request does in place of a payment.
+    fn control(&self) -> Option<&Control> {
+        None
+    }
+}
+
+/// The recipient of a request that acts on its own account. It is written as the empty string.
+pub struct Nobody(pub Control);
+
+impl Display for Nobody {
+    fn fmt(&self, _: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Ok(())
+    }
+}
+
+impl Recipient for Nobody {
+    fn script(&self) -> ScriptBuf {
+        ScriptBuf::new()
+    }
+
+    fn control(&self) -> Option<&Control> {
+        Some(&self.0)
+    }
 }
 
 impl Recipient for Address {
@@ -58,6 +83,8 @@ pub enum RequestKind {
     Transfer,
     /// A deposit address for an account.
     Opening,
+    /// A change to the request's own account.
+    Control,
 }
 
 impl RequestKind {
@@ -66,6 +93,7 @@ impl RequestKind {
         match (request.payee(), request.opens()) {
             (Some(_), _) => Self::Transfer,
             (_, Some(_)) => Self::Opening,
+            _ if request.control().is_some() => Self::Control,
             _ => Self::Withdrawal,
         }
     }
@@ -74,15 +102,15 @@ impl RequestKind {
 /// A signed request. Keep it until it is decided: sending the same one again is always safe.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SignedRequest {
-    /// The account that pays, and signs.
+    /// The account that pays. It signs too, unless `terms` name other signers.
     #[serde(deserialize_with = "AccountName::key")]
     #[schema(value_type = AccountName)]
     pub account: Key,
     /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
     pub id: RequestId,
-    /// The recipient: an address for a withdrawal, and an account for a transfer or a new deposit address.
+    /// The recipient: an address for a withdrawal, and an account for a transfer or a new deposit address. Empty for a control.
     pub address: String,
-    /// Exactly what the recipient gets, which is 0 for a new deposit address. The account also pays the price.
+    /// Exactly what the recipient gets, which is 0 for a new deposit address. The account also pays the price, unless `terms` include that.
     #[schema(value_type = u64)]
     pub amount: Amount,
     /// The highest price that the account will pay: see `/v1/quote`. Without it, that is `withdrawal_fee`.
@@ -92,15 +120,24 @@ pub struct SignedRequest {
     /// BIP 340, on the hash tagged `ledgerline/withdrawal/v1` of
     /// `federation_id ‖ account ‖ id ‖ amount (8 bytes, big-endian) ‖ scriptPubKey`. With a `max_fee` the tag is
     /// `ledgerline/withdrawal/v2`, and `max_fee (8 bytes, big-endian)` follows the amount. For a transfer, the script is
-    /// `6a 23 4c 4c 01 ‖ the payee's account`, and for a new deposit address `6a 23 4c 4c 02 ‖ its owner`.
+    /// `6a 23 4c 4c 01 ‖ the payee's account`, and for a new deposit address `6a 23 4c 4c 02 ‖ its owner`. With `terms`
+    /// the tag is `ledgerline/withdrawal/v3`, their encoding comes before the script, and this is the first signer's.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: Signature,
+    /// An order number, other signers, or a control.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<Box<Terms>>,
+    /// The signatures of the further signers on the same hash, by their keys.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub cosignatures: BTreeMap<Key, Signature>,
 }
 
 impl SignedRequest {
     /// What it asks for.
     pub fn kind(&self) -> RequestKind {
         match (self.address.parse::<AccountName>(), self.amount) {
+            _ if self.terms.as_ref().is_some_and(|terms| terms.control.is_some()) => RequestKind::Control,
             (Ok(_), Amount::ZERO) => RequestKind::Opening,
             (Ok(_), _) => RequestKind::Transfer,
             (Err(_), _) => RequestKind::Withdrawal,
@@ -115,13 +152,35 @@ impl SignedRequest {
     /// What it asks for, unless its address is not one of this network.
     pub fn request(&self, network: Network) -> Option<Request> {
         let &Self { account, id, amount, max_fee, .. } = self;
-        Some(Request {
-            account,
-            id,
-            amount,
-            max_fee,
-            script: script_for(amount, script_of(&self.address, network)?),
-        })
+        let script = match self.kind() {
+            RequestKind::Control if self.address.is_empty() => ScriptBuf::new(),
+            _ => script_for(amount, script_of(&self.address, network)?),
+        };
+        Some(Request { account, id, amount, max_fee, script, terms: self.terms.clone() })
+    }
+
+    fn further_signers(&self) -> impl Iterator<Item = &Key> {
+        self.terms.iter().flat_map(|terms| terms.signers.iter().skip(1))
+    }
+
+    /// The signers that have yet to sign.
+    pub fn unsigned(&self) -> Vec<Key> {
+        self.further_signers().filter(|key| !self.cosignatures.contains_key(key)).copied().collect()
+    }
+
+    /// The further signers' signatures, with which its entry ends.
+    pub fn further(&self) -> Vec<u8> {
+        self.further_signers()
+            .filter_map(|key| self.cosignatures.get(key))
+            .flat_map(Signature::serialize)
+            .collect()
+    }
+
+    /// A request for this recipient, with its first signer's signature.
+    pub fn signed_by(secret: &Secret, federation: &Digest, request: Request, address: String) -> Self {
+        let signature = secret.sign(&request.message(federation).0);
+        let Request { account, id, amount, max_fee, terms, .. } = request;
+        Self { account, id, address, amount, max_fee, signature, terms, cosignatures: BTreeMap::new() }
     }
 
     /// Signs a request with a fresh id, which carries the present time.
@@ -146,9 +205,15 @@ impl SignedRequest {
         max_fee: Option<Amount>,
     ) -> Self {
         let account = Key::from(secret.public());
-        let request = Request { account, id, amount, max_fee, script: script_for(amount, address.script()) };
-        let signature = secret.sign(&request.message(federation).0);
-        Self { account, id, address: address.to_string(), amount, max_fee, signature }
+        let request = Request {
+            account,
+            id,
+            amount,
+            max_fee,
+            script: script_for(amount, address.script()),
+            terms: None,
+        };
+        Self::signed_by(secret, federation, request, address.to_string())
     }
 }
 
@@ -208,7 +273,7 @@ pub struct Accepted {
     /// Its place in the order of payment. Transfers are numbered apart from withdrawals. For a new deposit
     /// address, it is that address's number.
     pub sequence: Sequence,
-    /// What the account has paid on top of the amount. It is final.
+    /// The price, which the account has paid on top of the amount unless its terms include that. It is final.
     #[schema(value_type = u64)]
     pub fee: Amount,
     /// The request's account.

@@ -241,6 +241,7 @@ impl Client {
             RequestKind::Withdrawal => "withdrawals",
             RequestKind::Transfer => "transfers",
             RequestKind::Opening => "addresses",
+            RequestKind::Control => "controls",
         };
         ask(self.http.post(self.endpoint(gateway, path)).json(request), MAX_ANSWER_BYTES)
     }
@@ -297,14 +298,24 @@ impl Client {
         query: ProofQuery,
         request: Option<(Key, RequestId)>,
     ) -> Result<EncodedProof, Error> {
-        let of = request.map(|(account, id)| format!("/{account}/{id}"));
-        let path = format!("proof{}", of.unwrap_or_default());
+        self.proof_of(&request.map(|(account, id)| format!("/{account}/{id}")).unwrap_or_default(), query)
+            .await
+    }
+
+    /// The proof whose path goes on with `subject`.
+    pub(crate) async fn proof_of(&self, subject: &str, query: ProofQuery) -> Result<EncodedProof, Error> {
+        let path = format!("proof{subject}");
         let is_rejected = |error: &Error| error.problem().is_some_and(|problem| problem.status == 400);
         match self.get(path.clone(), &query).await {
             // A gateway that has yet to be upgraded has only whole proofs.
             Err(error) if query.since.is_some() && is_rejected(&error) => self.get(path, &()).await,
             answer => answer,
         }
+    }
+
+    /// The request that has used an order number, if one has.
+    pub async fn order(&self, account: &Key, order: u64) -> Result<Option<UsedOrder>, Error> {
+        found(self.get(format!("orders/{account}/{order}"), &()).await)
     }
 
     /// A page of withdrawals.

@@ -37,6 +37,7 @@ fn problem(status: u16, code: &str) -> Problem {
         position: Position(1),
         price: None,
         retry_after_s: None,
+        first: None,
     }
 }
 

@@ -18,7 +18,10 @@ use crate::{
     epochs::Epochs,
     governance::Motions,
     held::HeldDeposits,
+    orders::UsedOrders,
+    pause::AccountPauses,
     planner::{LeftCoins, Turns},
+    policies::Guards,
     remoteness::Remoteness,
     settlement::Settlement,
 };
@@ -44,6 +47,7 @@ pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
         Turns::default(),
         Remoteness::default(),
         BlockSpace::default(),
+        (Guards::default(), UsedOrders::default(), AccountPauses::default()),
     ));
     let (head, param) =
         (&snapshot[..snapshot.len() - body.len()], crate::encode(&Params::default().payouts_per_turn));

@@ -98,7 +98,8 @@ fn statements_are_encoded_as_documented() {
 fn a_request_is_encoded_as_documented() {
     let (federation, author) = (Digest([0; 32]), threshold::Secret::from_bytes(&[1; 32]).unwrap());
     let (account, id) = (author.public().into(), RequestId::new(Timestamp(2), [0xff; 10]));
-    let request = Request { account, id, amount: sats(258), max_fee: None, script: vec![0x51].into() };
+    let request =
+        Request { account, id, amount: sats(258), max_fee: None, script: vec![0x51].into(), terms: None };
     let signature = author.sign(&request.message(&federation).0);
     let y = |x: &[u8]| {
         PublicKey::from_slice(&[&[2], x].concat()).unwrap().serialize_uncompressed()[33..].to_vec()

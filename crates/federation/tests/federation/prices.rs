@@ -8,7 +8,7 @@ use federation::{
 use crate::world::{BTC, World, recipient, sats};
 
 /// A vault at rest, in a market at 10 sat/vB. Payouts pay 14.5.
-fn priced(coins: &[u64]) -> World {
+pub fn priced(coins: &[u64]) -> World {
     let params =
         Params { fee_cover_percent: 125, min_deposit: sats(40_000), pool_coins: 20, ..Params::default() };
     let mut world = World::funded(params, coins);

@@ -233,6 +233,8 @@ impl World {
             let (income, cost) = match event {
                 Event::Accepted { fee, .. }
                 | Event::Transferred { fee, .. }
+                | Event::Announced { fee, .. }
+                | Event::Controlled { fee, .. }
                 | Event::AddressOpened { fee, .. } => (*fee, sats(0)),
                 Event::DepositCredited { deposit } | Event::DepositHeld { deposit, .. } => {
                     (deposit.fee, sats(0))
@@ -386,7 +388,14 @@ impl World {
         let is_priced = self.state.params().fee_cover_percent > 0;
         let max_fee =
             is_priced.then(|| self.state.quote(sats(amount).min(Amount::MAX_MONEY), &recipient()).max_fee);
-        Request { account: self.account(), id, amount: sats(amount), max_fee, script: recipient() }
+        Request {
+            account: self.account(),
+            id,
+            amount: sats(amount),
+            max_fee,
+            script: recipient(),
+            terms: None,
+        }
     }
 
     pub fn post(&mut self, request: &Request) {

@@ -62,7 +62,7 @@ impl Log {
         let (state, secret) = (self.auditor.state(), &self.site.depositor);
         let id = RequestId::new(Timestamp(state.now().0), rand::random());
         let (account, amount) = (secret.public().into(), Amount::from_sat(100_000));
-        let request = Request { account, id, amount, max_fee: Some(amount), script };
+        let request = Request { account, id, amount, max_fee: Some(amount), script, terms: None };
         request.seal(&secret.sign(&request.message(state.id()).0))
     }
 

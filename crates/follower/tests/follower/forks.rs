@@ -101,6 +101,7 @@ impl Branch {
             amount: Amount::from_sat(amount),
             max_fee: None,
             script: ScriptBuf::new_p2wpkh(&WPubkeyHash::all_zeros()),
+            terms: None,
         };
         request.seal(&site.depositor.sign(&request.message(self.state().id()).0))
     }

@@ -38,7 +38,7 @@ async fn crowd() -> (Site, bulletin::Replica, Snapshot, [Page; 2]) {
         let script = Memo::Account(Secret::generate(&mut rand::thread_rng()).public().into()).script();
         let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
         let (account, max_fee) = (site.depositor.public().into(), Some(Amount::ONE_BTC));
-        let request = Request { account, id, amount, max_fee, script };
+        let request = Request { account, id, amount, max_fee, script, terms: None };
         site.writer
             .append(request.seal(&site.depositor.sign(&request.message(&site.federation.genesis.id).0)))
     };

@@ -148,7 +148,7 @@ async fn a_vote_to_pause_that_the_heads_lack_is_really_withdrawn() {
     let keys =
         SignerKeys { identity: Secret::from_bytes(&identity.to_bytes()).unwrap(), encryption: Vec::new() };
     let mut log = Log::start(site.federation.clone()).await.unwrap();
-    operator::pause::vote(&mut log, &keys, false).await.unwrap();
+    operator::pause::vote(&mut log, &keys, &[], false).await.unwrap();
     assert!(
         !site.federation.unconfirmed_state().await.unwrap().is_paused(),
         "it said that the vote was withdrawn"

@@ -308,6 +308,7 @@ impl Site {
             amount: Amount::ONE_SAT,
             max_fee: None,
             script: ScriptBuf::new(),
+            terms: None,
         };
         request.seal(&account.sign(&request.message(&self.federation.genesis.id).0))
     }

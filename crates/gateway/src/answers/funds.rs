@@ -38,6 +38,7 @@ pub(crate) fn account(state: &State, account: Key) -> Account {
         balance: state.accounts().balance(&account).unwrap_or_default(),
         available: state.available(&account),
         outflow_room: state.outflow_room(&account),
+        safeguards: Safeguards::of(state, &account),
     }
 }
 
@@ -52,7 +53,7 @@ pub(crate) fn transfer(
         account: request.account,
         id: request.id,
         to: request.payee()?,
-        amount: request.amount,
+        amount: request.paid(fee),
         fee,
         status,
         sequence,
@@ -64,7 +65,7 @@ pub(crate) fn transfer(
 
 pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, time }: Decision) -> Withdrawal {
     let (status, sequence, fee, reason) = fields_of(outcome);
-    let parts = sequence.map_or(Vec::new(), |sequence| parts(view, sequence, request.amount));
+    let parts = sequence.map_or(Vec::new(), |sequence| parts(view, sequence, request.paid(fee)));
     let (last, all) = (parts.last(), || parts.iter());
     let any_is = |doubt: &Orphaned| all().any(|part| part.orphaned == *doubt);
     Withdrawal {
@@ -72,7 +73,7 @@ pub(crate) fn withdrawal(view: &View, Decision { request, outcome, position, tim
         account: request.account,
         id: request.id,
         address: Address::from_script(&request.script, view.state.network()).ok().map(|to| to.to_string()),
-        amount: request.amount,
+        amount: request.paid(fee),
         fee,
         status: all().map(|part| part.status).min().unwrap_or(status),
         sequence,

@@ -92,6 +92,7 @@ fn describe(
             account: request.account,
             id: request.id,
             max_fee: request.max_fee,
+            terms: request.terms,
             decided_time: time,
         }),
     })

@@ -5,7 +5,7 @@ use std::time::Instant;
 use axum::Json;
 use client::api::{Accepted, Problem, RequestKind, SignedRequest};
 
-use super::Shared;
+use super::{Shared, policies};
 use crate::gauges;
 
 pub(super) async fn decide(
@@ -14,7 +14,14 @@ pub(super) async fn decide(
     kind: RequestKind,
 ) -> Result<Json<Accepted>, Problem> {
     let arrived = Instant::now();
-    let answer = gateway.submit(request, kind).await;
+    let mut answer = gateway.submit(request, kind).await;
+    if let (Err(problem), Some(order)) = (&mut answer, request.terms.as_ref().and_then(|terms| terms.order))
+        && problem.code == "order_used"
+    {
+        let account = request.account;
+        let first = gateway.view().look_up(move |view| policies::find(view, &account, order)).await;
+        problem.first = first.ok().map(|first| first.request.id.into());
+    }
     gauges::count_answer(&answer, arrived.elapsed());
     answer.map(Json)
 }

@@ -63,6 +63,7 @@ pub(super) fn for_generators(schema: &openapi::OpenApi) -> Value {
     named.insert("EventStamp".into(), stamp);
     name_variants(named, "Event", |variant| json!({"allOf": [Ref::from_schema_name("EventStamp"), variant]}));
     name_variants(named, "Purpose", |variant| variant);
+    name_variants(named, "Control", |variant| variant);
     name_variants(named, "Found", |variant| variant);
     schema
 }

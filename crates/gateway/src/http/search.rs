@@ -113,8 +113,13 @@ fn mentions(view: &View, cursor: &Cursor, term: &[u8], after: u64) -> impl Itera
     let releasable = view.state.releasable();
     view.index.mentions(term, after).filter_map(move |(number, subject)| {
         let found = match subject {
-            Subject::Decided(decision) if decision.request.opens().is_none() => decided(view, decision),
-            Subject::Decided(_) | Subject::Transaction { .. } | Subject::ReserveFunded { .. } => {
+            Subject::Decided(it) if it.request.opens().is_none() && it.request.control().is_none() => {
+                decided(view, it)
+            }
+            Subject::Decided(_)
+            | Subject::Announced { .. }
+            | Subject::Transaction { .. }
+            | Subject::ReserveFunded { .. } => {
                 let (_, json) = view.index.events(Place::of_number(number - 1)).next()?;
                 Found::Event(serde_json::from_str(&json).expect("the store holds only what we wrote"))
             }

@@ -88,6 +88,7 @@ fn line(view: &View, account: Key, record: &LineRecord, balance: Amount) -> Line
             let number = request.opens().map(|_| AddressNumber(sequence.0 as u32));
             (Some(request.id.to_string()), other.map(|it| it.to_string()).or_else(address), number)
         }
+        Subject::Announced { request, .. } => (Some(request.id.to_string()), None, None),
         _ => (None, None, None),
     };
     Line {

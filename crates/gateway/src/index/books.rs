@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use bitcoin::{SignedAmount, Txid};
 use client::api::{LineKind, RequestKind};
 use federation::{
-    Amount, Key, Position, State, Timestamp,
+    Amount, Key, Position, Request, State, Timestamp,
     deposits::{Deposit, HoldReason},
 };
 use fjall::{Result, Slice};
@@ -44,6 +44,10 @@ pub(crate) enum Subject {
     #[serde(rename = "planned", alias = "settled")]
     Transaction {
         transaction: Option<Named>,
+    },
+    Announced {
+        request: Request,
+        fee: Amount,
     },
     Decided(Decision),
     #[serde(other)]
@@ -88,15 +92,19 @@ impl Subject {
             Self::Disbursed { account, amount } => {
                 vec![change(account, LineKind::Disbursement, 1, amount, Amount::ZERO)]
             }
+            Self::Announced { ref request, fee } => {
+                vec![change(request.account, LineKind::Announcement, -1, Amount::ZERO, fee)]
+            }
             Self::Decided(Decision { ref request, outcome: Outcome::Accepted(_, fee), .. }) => {
-                let debit = |kind| change(request.account, kind, -1, request.amount, fee);
+                let debit = |kind| change(request.account, kind, -1, request.paid(fee), fee);
                 match request.payee() {
                     Some(payee) => vec![
                         debit(LineKind::TransferOut),
-                        change(payee, LineKind::TransferIn, 1, request.amount, Amount::ZERO),
+                        change(payee, LineKind::TransferIn, 1, request.paid(fee), Amount::ZERO),
                     ],
                     None if request.opens().is_some() => vec![debit(LineKind::AddressOpened)],
-                    None => vec![debit(LineKind::Withdrawal)],
+                    None if request.control().is_none() => vec![debit(LineKind::Withdrawal)],
+                    None => Vec::from_iter((fee > Amount::ZERO).then(|| debit(LineKind::Control))),
                 }
             }
             _ => Vec::new(),
@@ -115,7 +123,9 @@ impl Subject {
             {
                 vec![key(request.id.as_bytes()), key(request.script.as_bytes())]
             }
-            Self::Decided(decision) => vec![key(decision.request.id.as_bytes())],
+            Self::Decided(Decision { request, .. }) | Self::Announced { request, .. } => {
+                vec![key(request.id.as_bytes())]
+            }
             Self::Transaction { transaction: Some(Named { txid }) } => vec![key(txid.as_ref())],
             // Its key may never have become that of its epoch.
             Self::DepositHeld { reason: HoldReason::Early, .. } => Vec::new(),

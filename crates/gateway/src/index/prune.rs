@@ -192,7 +192,9 @@ const RULES: [(&[Table], Rule); 12] = {
             is_after(alive.start, decode(event))
         }),
         (&[Lines, Mentions], |alive, key, _| is_after(alive.start, number_in(key))),
-        (&[Decisions, TransferDecisions, Sequences], |alive, _, event| alive.has_event(decode(event))),
+        (&[Decisions, TransferDecisions, Sequences, Orders, ClosedOrders], |alive, _, event| {
+            alive.has_event(decode(event))
+        }),
         (&[Events], |alive, key, _| alive.has_event(number_in(key))),
         (&[Payouts, Outlines, Parts], |alive, key, _| alive.has_sequence(first_number(key))),
         (&[AccountDeposits, TransactionDeposits], |alive, key, _| alive.has_deposit(number_in(key))),

@@ -7,7 +7,9 @@ use std::{
 };
 
 use bitcoin::Txid;
-use federation::{Epoch, Height, Key, Position, RequestId, Sequence, books::Tally, transaction::Payment};
+use federation::{
+    Epoch, Height, Key, Position, RequestId, Sequence, books::Tally, terms::Control, transaction::Payment,
+};
 use fjall::{Keyspace, Readable, Slice};
 use serde_json::{Value, json};
 
@@ -39,6 +41,19 @@ impl Snapshot {
         tables
             .find_map(|table| self.get(&decision_key(table, account, id)))
             .map(|number| self.decided_by(&number))
+    }
+
+    /// The accepted payment with this order number.
+    pub fn payment_of(&self, account: &Key, order: u64) -> Option<Decision> {
+        self.get(&Table::Orders.key(&[&account.0, &order.to_be_bytes()]))
+            .map(|number| self.decided_by(&number))
+    }
+
+    /// The first control that closed a run with this order number.
+    pub fn closing_of(&self, account: &Key, order: u64) -> Option<Decision> {
+        let closes = |it: &Decision| matches!(it.request.control(), Some(Control::CloseOrders(it)) if (it.first..=it.last).contains(&order));
+        let closings = self.scan(Table::ClosedOrders.key(&[&account.0]), None, false);
+        closings.map(|(_, number)| self.decided_by(&number)).find(closes)
     }
 
     /// The decisions on an account's withdrawals, each with its event's number, beyond the number `after`.
@@ -158,9 +173,9 @@ impl Snapshot {
         let outline: String = decode(&self.follow(&Table::Outlines.numbered(sequences.start)));
         let mut outline: Value = outline.parse().expect("the store holds only what we wrote");
         let accepted = self.accepted(sequences.start.checked_sub(1).map(Sequence), false);
-        let payment = |(sequence, Decision { request, .. })| Payment {
+        let payment = |(sequence, Decision { request, outcome, .. })| Payment {
             sequence: Sequence(sequence),
-            amount: request.amount,
+            amount: if let Outcome::Accepted(_, fee) = outcome { request.paid(fee) } else { request.amount },
             script: request.script,
         };
         outline["payments"] = json!(Vec::from_iter(accepted.take(sequences.count()).map(payment)));

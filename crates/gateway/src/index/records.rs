@@ -39,7 +39,7 @@ pub(super) enum Table {
     AccountDeposits,
     /// txid ‖ a deposit's number → nothing
     TransactionDeposits,
-    /// account ‖ id → the number of the event that is a transfer's or an opening's [`Decision`]
+    /// account ‖ id → the number of the event that is any other request's [`Decision`]
     TransferDecisions,
     /// A transfer's sequence → the same
     Transfers,
@@ -75,6 +75,10 @@ pub(super) enum Table {
     AccountOpenings,
     /// 0, or 1 ‖ account ‖ the number of an event that released to anyone, or to it, dust from before the index → nothing. The bare key has their count
     UnseenDust,
+    /// account ‖ an order number → the number of the event that paid it
+    Orders,
+    /// account ‖ the number of an event that closed some of its order numbers → the same number
+    ClosedOrders,
 }
 
 impl Table {
@@ -215,15 +219,10 @@ impl Decision {
     /// The decision that this event announces, if it does.
     pub fn of(event: &Event, position: Position, time: Timestamp) -> Option<Self> {
         let (request, outcome) = match event {
-            Event::Accepted { request, sequence, fee, .. }
-            | Event::Transferred { request, sequence, fee, .. } => {
-                (request, Outcome::Accepted(*sequence, *fee))
-            }
-            Event::AddressOpened { request, number, fee, .. } => {
-                (request, Outcome::Accepted(Sequence(number.0.into()), *fee))
-            }
             Event::Refused { request, reason, price } => (request, Outcome::Refused(*reason, *price)),
-            _ => return None,
+            _ => event
+                .accepted()
+                .map(|(request, sequence, fee)| (request, Outcome::Accepted(sequence, fee)))?,
         };
         Some(Self { request: request.clone(), outcome, position, time })
     }
@@ -237,6 +236,7 @@ impl Decision {
                 (_, Some(owner)) => {
                     Event::AddressOpened { request, owner, number: AddressNumber(sequence.0 as u32), fee }
                 }
+                _ if request.control().is_some() => Event::Controlled { request, fee },
                 _ => Event::Accepted { request, sequence, parts: parts(sequence), fee },
             },
             Outcome::Refused(reason, price) => Event::Refused { request, reason, price },

@@ -19,7 +19,14 @@ static STATE: LazyLock<Arc<State>> = LazyLock::new(|| crate::testing::state(0, &
 
 fn request(sequence: u64) -> Request {
     let (account, id) = (Key([0xff; 32]), RequestId::new(Timestamp(sequence), [0xff; 10]));
-    Request { account, id, amount: Amount::from_sat(sequence), max_fee: None, script: ScriptBuf::new() }
+    Request {
+        account,
+        id,
+        amount: Amount::from_sat(sequence),
+        max_fee: None,
+        script: ScriptBuf::new(),
+        terms: None,
+    }
 }
 
 fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {

@@ -6,6 +6,7 @@ use client::api::{RequestKind, WithdrawalStatus};
 use federation::{
     Amount, Event, Height, Key, Planned, Purpose, State, Timestamp,
     deposits::{Deposit, HoldReason},
+    terms::Control,
 };
 use fjall::{Database, Keyspace, Result, Slice};
 use serde::{Serialize, de::DeserializeOwned};
@@ -84,13 +85,18 @@ impl<'a> Batch<'a> {
         }
         if let Outcome::Accepted(sequence, _) = decision.outcome {
             let lists = match (request.payee(), request.opens()) {
+                _ if matches!(request.control(), Some(Control::CloseOrders(_))) => {
+                    vec![Table::ClosedOrders.key(&[&payer.0, &number.to_be_bytes()])]
+                }
+                _ if request.control().is_some() => Vec::new(),
                 (None, None) => vec![Table::Sequences.numbered(sequence.0)],
                 (None, owner) => [None, owner].map(|list| opening_key(list, sequence.0)).into(),
                 (payee, _) => {
                     [None, Some(payer), payee].map(|list| transfer_key(list, Some(sequence))).into()
                 }
             };
-            lists.into_iter().for_each(|key| self.put(key, &number));
+            let order = request.order().map(|order| Table::Orders.key(&[&payer.0, &order.to_be_bytes()]));
+            lists.into_iter().chain(order).for_each(|key| self.put(key, &number));
         }
         Stored::Decided(decision)
     }

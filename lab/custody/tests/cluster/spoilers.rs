@@ -44,7 +44,7 @@ impl Admission for Hook {
 fn fresh(account: &Secret, amount: Amount) -> Request {
     let id = RequestId::new(Timestamp(service::now_ms()), rand::random());
     let script = ledger::sim::nobody().script_pubkey();
-    Request { account: account.public().into(), id, amount, max_fee: None, script }
+    Request { account: account.public().into(), id, amount, max_fee: None, script, terms: None }
 }
 
 fn seal(request: &Request, account: &Secret, state: &State) -> Vec<u8> {

@@ -110,7 +110,7 @@ async fn liar(
 async fn forger(bank: &Bank, owner: Key) -> Result<String> {
     let first =
         eventually("address 1", async || bank.gateways[0].address(AddressNumber(1)).await.ok()?).await?;
-    let request = first.request.unwrap().request(&owner);
+    let request = first.request.as_ref().unwrap().request(&owner);
     let (mark, fate) = (Mark::new(&request.account, request.id), Fate::Accepted(Sequence(2), Amount::ZERO));
     let decided = vec![(mark, request.message(bank.recorder.state().id()), fate)];
     let page: Page = postcard::from_bytes(&postcard::to_allocvec(&(decided, [0_u8; 3]))?)?;
@@ -339,7 +339,9 @@ async fn an_opening_is_decided_once_on_its_own_path_and_is_listed_for_its_owner(
     for gateway in [0, 1, 0] {
         let page = bank.gateways[gateway].addresses(&query).await?;
         listed.extend(
-            page.items.iter().map(|it| (it.number.0, it.address.clone(), it.request.unwrap().account)),
+            page.items
+                .iter()
+                .map(|it| (it.number.0, it.address.clone(), it.request.as_ref().unwrap().account)),
         );
         query.after = Some(page.next);
     }

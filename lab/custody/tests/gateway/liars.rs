@@ -347,6 +347,7 @@ async fn a_gateway_of_another_federation_does_not_end_the_wait_for_a_quote() {
         max_fee: None,
         federation: Some(federation::Digest([0x11; 32])),
         patience: harness::PATIENCE,
+        mandate: Default::default(),
     };
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
@@ -421,6 +422,7 @@ async fn a_dear_quote_does_not_end_the_wait_for_a_gateway_that_is_catching_up() 
         max_fee: None,
         federation: Some(federation::Digest([0x11; 32])),
         patience: harness::PATIENCE,
+        mandate: Default::default(),
     };
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));
@@ -446,6 +448,7 @@ async fn no_quote_at_all_ends_a_short_wait_for_a_gateway_that_is_catching_up() {
         max_fee: None,
         federation: Some(federation::Digest([0x11; 32])),
         patience: harness::PATIENCE,
+        mandate: Default::default(),
     };
     let (key, file) =
         (AccountKey(Secret::generate(&mut rand::rngs::OsRng)), depositor.folder.path().join("rent"));

@@ -15,6 +15,7 @@ mod liars;
 mod liquidity;
 mod outage;
 mod overload;
+mod policies;
 mod prices;
 mod proofs;
 mod pruning;

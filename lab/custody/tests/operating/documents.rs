@@ -55,6 +55,7 @@ fn every_block_in_the_documents_is_named_by_a_test() {
         include_str!("cuts.rs"),
         include_str!("hardware.rs"),
         include_str!("few_steps.rs"),
+        include_str!("policies.rs"),
     ]
     .concat();
     let mut names = BTreeSet::new();

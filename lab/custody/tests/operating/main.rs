@@ -14,6 +14,7 @@ mod ledger_nodes;
 mod machine;
 mod mistakes;
 mod payer;
+mod policies;
 mod proxy;
 mod released;
 mod releases;

@@ -53,11 +53,11 @@ pub fn run(input: &[u8]) {
 
 /// Whatever a gateway would pass on must come out of the log unchanged, and only the one that was signed may.
 fn withdraw(body: &[u8]) -> Option<()> {
-    let SignedRequest { account, id, address, amount, max_fee, signature } =
+    let SignedRequest { account, id, address, amount, max_fee, signature, .. } =
         serde_json::from_slice(body).ok()?;
     let address =
         address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(Network::Regtest).ok()?;
-    let asked = Request { account, id, amount, max_fee, script: address.script_pubkey() };
+    let asked = Request { account, id, amount, max_fee, script: address.script_pubkey(), terms: None };
     let entry = Entry::open(&asked.seal(&signature), STAGES[0].state.id()).ok()?;
     assert_eq!(*entry.body(), federation::Body::Request(asked.clone()));
     let signed = request();

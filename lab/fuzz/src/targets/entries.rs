@@ -56,6 +56,7 @@ fn resigned(world: &World, author: u8, entry: &[u8]) -> Option<Vec<u8>> {
         amount,
         max_fee: None,
         script: script.to_vec().into(),
+        terms: None,
     };
     Some(request.seal(&secret.sign(&request.message(world.state.id()).0)))
 }

@@ -110,6 +110,7 @@ fn play(world: &mut World, step: Step) -> Option<()> {
                 amount: sats(amount),
                 max_fee: None,
                 script,
+                terms: None,
             });
         }
         Step::Blocks(count) => {

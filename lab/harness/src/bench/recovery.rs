@@ -145,6 +145,7 @@ impl<'a> Client<'a> {
                 amount: Amount::from_sat(1_000),
                 max_fee: None,
                 script: ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(rand::random())),
+                terms: None,
             };
             let request = crate::load::quoted(request, &state);
             request.seal(&secret.sign(&request.message(state.id()).0))

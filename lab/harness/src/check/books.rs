@@ -67,7 +67,10 @@ pub(crate) fn books(history: &History) -> Vec<Books> {
             }
             Event::Accepted { request, fee, .. } => (-sats(request.amount) - sats(*fee), sats(*fee)),
             Event::Disbursed { amount, .. } => (sats(*amount), -sats(*amount)),
-            Event::Transferred { fee, .. } | Event::AddressOpened { fee, .. } => (-sats(*fee), sats(*fee)),
+            Event::Transferred { fee, .. }
+            | Event::AddressOpened { fee, .. }
+            | Event::Announced { fee, .. }
+            | Event::Controlled { fee, .. } => (-sats(*fee), sats(*fee)),
             Event::Planned { transaction } => {
                 costs.extend(transaction.is_best_effort().then(|| (transaction.txid, cost(transaction))));
                 (0, -cost(transaction))

@@ -260,7 +260,8 @@ impl Schedule {
             Some((secret, amount))
         })?;
         let (id, script) = (RequestId::new(Timestamp(time_us / 1_000), self.rng.r#gen()), self.script());
-        let request = Request { account: secret.public().into(), id, amount, max_fee: None, script };
+        let request =
+            Request { account: secret.public().into(), id, amount, max_fee: None, script, terms: None };
         let pen = Pen::new(self.federation, self.network, secret);
         Some(Order::Withdraw { request, pen, repeat: self.rng.gen_ratio(1, 100) })
     }

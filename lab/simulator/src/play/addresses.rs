@@ -20,6 +20,7 @@ impl World {
             amount: Amount::ZERO,
             max_fee: Some(Amount::ONE_BTC),
             script: opening_script(&owner),
+            terms: None,
         };
         let entry = request.seal(&payer.sign(&request.message(state.id()).0));
         self.people.openings.push((request.clone(), amount, stale));

@@ -251,6 +251,10 @@ impl World {
             (self.has_amended(state), "an amendment has not been carried"),
             (!state.is_paused(), "P4 is broken: a pause goes on that no honest member wants"),
             (self.people.undecided.is_empty(), "a request is undecided"),
+            (
+                self.people.theft.as_ref().is_none_or(|it| it.is_over),
+                "Policy is broken: the robbed account does not pay again",
+            ),
             (stuck.count() == 0, "a planned transaction has not settled"),
         ];
         duties.into_iter().filter(|(is_done, _)| !is_done).map(|(_, undone)| undone).collect()
@@ -301,6 +305,7 @@ impl World {
         self.count_fork_near_amendment();
         self.judge_branches();
         self.judge_cuts();
+        self.judge_theft();
         failures.append(&mut self.findings.failures);
         let (fingerprint, longest_wait) = (self.fingerprint(), self.longest_wait());
         let Findings { strikes, lies, mut counts, nonce_uses, .. } = self.findings;

@@ -16,6 +16,7 @@ mod log;
 mod outsiders;
 mod people;
 mod signers;
+mod theft;
 
 pub use judge::Outcome;
 
@@ -80,6 +81,7 @@ impl World {
                 if self.scenario.is_braked() {
                     self.vote_on_pausing();
                 }
+                self.rob_and_recover();
                 self.watch_progress();
                 self.after(ms(250), Due::Round);
             }

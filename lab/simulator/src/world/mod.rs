@@ -8,6 +8,7 @@ pub mod links;
 pub mod log;
 pub mod people;
 pub mod signers;
+pub mod theft;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 

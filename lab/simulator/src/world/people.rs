@@ -14,6 +14,7 @@ use threshold::Secret;
 use crate::{
     scenario::{Lineup, Member, Scenario, name},
     time::Time,
+    world::theft::{OWN, Theft},
 };
 
 const DEPOSITORS: u64 = 10;
@@ -40,6 +41,7 @@ pub(crate) struct People {
     pub pausing_since: Option<usize>,
     /// Every vote on a pause that has been signed.
     pub pause_votes: Vec<Vec<u8>>,
+    pub theft: Option<Theft>,
 }
 
 /// One member's keys, and its newest card.
@@ -67,9 +69,12 @@ impl Operator {
 
 impl People {
     pub fn new(scenario: &Scenario, rng: &mut (impl Rng + CryptoRng)) -> Self {
+        let operators = (0..scenario.signers()).map(|member| Operator::new(member, rng)).collect();
+        let depositors = Depositors { seed: Digest(*Secret::generate(rng).to_bytes()), count: DEPOSITORS };
         Self {
-            operators: (0..scenario.signers()).map(|member| Operator::new(member, rng)).collect(),
-            depositors: Depositors { seed: Digest(*Secret::generate(rng).to_bytes()), count: DEPOSITORS },
+            operators,
+            depositors,
+            theft: scenario.has_a_thief.then(|| Theft::new(depositors, scenario.seed)),
             is_funded: false,
             schedule: None,
             orders: 0,
@@ -88,7 +93,8 @@ impl People {
         let accounts = DEPOSITORS + u64::from(scenario.is_greedy);
         let balances = (0..accounts).map(|index| (self.depositors.account(index), OPENING_BALANCE));
         let opener = scenario.has_addresses.then(|| (self.opener().public().into(), OPENING_BALANCE));
-        let balances = balances.chain(opener);
+        let balances =
+            balances.chain(opener).chain(self.theft.iter().map(|it| (it.key(OWN), OPENING_BALANCE)));
         let (balances, file) =
             BalancesFile::encode("balances", balances.collect()).expect("they are distinct");
         let opening = Accounts::opening(&balances, &file[..]).expect("it was just encoded");

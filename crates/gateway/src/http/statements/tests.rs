@@ -33,7 +33,7 @@ fn play(index: &mut Index) -> (Arc<State>, BTreeMap<Key, Balances>) {
             let (account, to, amount) =
                 (ACCOUNTS[first], ACCOUNTS[(first + 1) % busy], Amount::from_sat(sats as u64));
             let (id, sequence) = (RequestId::new(Timestamp(number), [0; 10]), Sequence(number));
-            let request = |script| Request { account, id, amount, max_fee: None, script };
+            let request = |script| Request { account, id, amount, max_fee: None, script, terms: None };
             let outpoint = OutPoint::new(Txid::all_zeros(), number as u32);
             let deposit = deposits::Deposit {
                 outpoint,

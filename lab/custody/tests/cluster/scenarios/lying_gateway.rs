@@ -87,7 +87,14 @@ async fn withdraw(State(liar): State<Arc<Liar>>, Json(signed): Json<SignedReques
 
 fn read(signed: &SignedRequest) -> Request {
     let script = Address::from_str(&signed.address).unwrap().assume_checked().script_pubkey();
-    Request { account: signed.account, id: signed.id, amount: signed.amount, max_fee: signed.max_fee, script }
+    Request {
+        account: signed.account,
+        id: signed.id,
+        amount: signed.amount,
+        max_fee: signed.max_fee,
+        script,
+        terms: None,
+    }
 }
 
 /// Replaces a replica by one with the same key and no admission, and gives a writer that talks to it alone.

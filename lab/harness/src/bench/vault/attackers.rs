@@ -57,7 +57,7 @@ impl Attackers {
         }
         let request = |(account, amount, script)| {
             let id = RequestId::new(now, self.rng.r#gen());
-            Request { account, id, amount, max_fee: Some(FOR_FEES), script }
+            Request { account, id, amount, max_fee: Some(FOR_FEES), script, terms: None }
         };
         orders.into_iter().filter(|(_, amount, _)| *amount > Amount::ZERO).map(request).collect()
     }

@@ -162,6 +162,7 @@ impl Clients {
             amount,
             max_fee: Some(quoting.quote(amount, &script).max_fee),
             script,
+            terms: None,
         }
     }
 

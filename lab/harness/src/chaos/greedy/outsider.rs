@@ -78,7 +78,8 @@ fn forgery(account: Key) -> SignedRequest {
 
 pub(super) fn forged_entry(account: Key) -> Vec<u8> {
     let SignedRequest { id, amount, max_fee, signature, .. } = forgery(account);
-    Request { account, id, amount, max_fee, script: ledger::sim::nobody().script_pubkey() }.seal(&signature)
+    Request { account, id, amount, max_fee, script: ledger::sim::nobody().script_pubkey(), terms: None }
+        .seal(&signature)
 }
 
 /// `victim` is the busiest honest account, which a defence might blame for what is forged in its name.

@@ -75,6 +75,7 @@ impl Calls {
             amount: if kind == Kind::Overdraft { OVERDRAFT } else { small },
             max_fee: Some(MAX_FEE),
             script: ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(self.rng.r#gen())),
+            terms: None,
         };
         let draft = Draft { kind, request, pen };
         if kind == Kind::New && !self.is_undecided {
