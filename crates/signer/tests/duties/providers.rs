@@ -240,6 +240,17 @@ fn a_slow_provider_costs_no_more_than_a_lost_one() {
 }
 
 #[test]
+fn sites_that_were_once_near_get_a_lead_each_when_the_route_changes() {
+    let mut world = World::funded(4, 4, 100);
+    world.mining = false;
+    world.net.one_way_ms = |from, to| if from / 2 == to / 2 { 1 } else { 40 };
+    let leads = |world: &World| world.net.total(|it| (it.rank == Some(0)).into());
+    assert_eq!(leads(&world), 1);
+    world.run_for(Duration::from_secs(3 * 60));
+    assert_eq!(leads(&world), 2);
+}
+
+#[test]
 fn spare_teams_are_shed_while_most_members_are_late() {
     let mut world = around_the_world::<EQUAL>();
     let mut sessions_each = |lag| {
