@@ -175,7 +175,8 @@ def leb128(number: int) -> bytes:
 
 def no_change(rules: int, replicas: list[dict[str, str]]) -> bytes:
     """An amendment that keeps these, less the number of its volume."""
-    fields = [card[field].encode() for card in replicas for field in ("name", "key", "peer_address", "client_address")]
+    peers = ["@".join(card[field] for field in ("peer_address", "provider") if field in card) for card in replicas]
+    fields = [text.encode() for card, peer in zip(replicas, peers, strict=True) for text in (card["name"], card["key"], peer, card["client_address"])]
     return leb128(rules) + leb128(len(replicas)) + b"".join(leb128(len(field)) + field for field in fields) + bytes(3)
 
 
@@ -316,7 +317,8 @@ def credit(reader):
 
 
 def replica(reader):
-    return {field: counted(reader).decode() for field in ("name", "key", "peer_address", "client_address")}
+    card = {field: counted(reader).decode() for field in ("name", "key", "peer_address", "client_address")}
+    return card | dict(zip(("peer_address", "provider"), card["peer_address"].rsplit("@", 1), strict=False))
 
 
 def amendment(reader):

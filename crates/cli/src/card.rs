@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use federation::Key;
+use federation::{Key, Provider};
 use operator::card::{self, Draft, Summary};
 
 use crate::options::PassphraseFile;
@@ -33,6 +33,9 @@ enum Command {
         /// Where other signers reach it.
         #[arg(long, value_name = "HOST:PORT")]
         endpoint: String,
+        /// Who hosts this machine. Use the name that other operators there use.
+        #[arg(long, value_name = "NAME")]
+        provider: Option<Provider>,
         /// The custodian's public key, as `custody keys new custodian` printed it, or a device's xpub.
         #[arg(long, value_name = "KEY", value_parser = operator::custodian::read_key)]
         custodian: Key,
@@ -65,6 +68,9 @@ enum Command {
         /// Where signers, gateways and auditors reach it.
         #[arg(long, value_name = "HOST:PORT")]
         client: String,
+        /// Who hosts this machine. Use the name that other operators there use.
+        #[arg(long, value_name = "NAME")]
+        provider: Option<Provider>,
         /// The replica's key file.
         #[arg(long, value_name = "FILE", default_value = "replica.key")]
         key: PathBuf,
@@ -77,8 +83,8 @@ enum Command {
 pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
     service::harden();
     match command {
-        Command::Draft { name, endpoint, custodian, key, out } => {
-            let draft = Draft::new(&name, &endpoint, &passphrase.unlock(&key)?, custodian)?;
+        Command::Draft { name, endpoint, provider, custodian, key, out } => {
+            let draft = Draft::new(&name, &endpoint, provider, &passphrase.unlock(&key)?, custodian)?;
             draft.write(&out)?;
             format.print(&draft.summary())
         }
@@ -88,8 +94,8 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
             format.print(&Summary::of(&card))
         }
         Command::Show { card } => format.print(&Summary::of(&card::read(&card)?)),
-        Command::Replica { name, peer, client, key, out } => {
-            let card = card::replica(&name, &peer, &client, &passphrase.unlock(&key)?)?;
+        Command::Replica { name, peer, client, provider, key, out } => {
+            let card = card::replica(&name, &peer, &client, provider, &passphrase.unlock(&key)?)?;
             card::write_replica(&out, &card)?;
             format.print_as(&card, card::replica_line(&card))
         }

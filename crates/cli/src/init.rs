@@ -1,6 +1,6 @@
 //! `custody init`: an operator's online keys and cards, in one step.
 
-use federation::Key;
+use federation::{Key, Provider};
 use operator::custodian::read_key;
 use operator::setup::{self, Operator, file_of};
 use serde_json::json;
@@ -12,7 +12,7 @@ use crate::print::Format;
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  custody init --name alice --host alice.example --custodian KEY --replica --sponsor
+  custody init --name alice --host alice.example --provider acme --custodian KEY --replica --sponsor
   custody init --name erin --host erin.example --external XPUB
 
 It works in the current folder. Run again, it adds what is missing, and overwrites nothing.")]
@@ -24,6 +24,9 @@ pub struct Args {
     /// The DNS name or IP address at which they reach this machine.
     #[arg(long)]
     host: String,
+    /// Who hosts this machine. Use the name that other operators there use.
+    #[arg(long, value_name = "NAME")]
+    provider: Option<Provider>,
     /// The signer's port. With any but the default, this machine's nodes also take the next six.
     #[arg(long, default_value_t = setup::USUAL_PORT)]
     port: u16,
@@ -49,9 +52,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     service::harden();
-    let Args { name, host, port, custodian, external, replica, sponsor, cost, passphrase, format } = args;
+    let Args { name, host, provider, port, custodian, external, replica, sponsor, cost, passphrase, format } =
+        args;
     let custodian = custodian.or(external).expect("one of them is required");
-    let operator = Operator { name: name.clone(), host, port, custodian, replica, sponsor };
+    let operator = Operator { name: name.clone(), host, provider, port, custodian, replica, sponsor };
     let draft = operator.init(passphrase.path(), cost.work_factor)?;
     let (card, keys) = (draft.summary(), setup::key_files());
     if external.is_some() {

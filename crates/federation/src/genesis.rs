@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Committee, Digest, Params, RULES, Rules, committee::BadCommittee, params::OutOfRange, rules::OtherRules,
+    Committee, Digest, Params, Provider, RULES, Rules, committee::BadCommittee, params::OutOfRange,
+    providers, rules::OtherRules,
 };
 
 /// The contents of `genesis.toml`.
@@ -44,7 +45,7 @@ pub struct BalancesFile {
 
 /// One replica of the bulletin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Replica {
     /// What people call it.
     pub name: String,
@@ -55,6 +56,9 @@ pub struct Replica {
     pub peer_address: String,
     /// Where readers and writers reach it.
     pub client_address: String,
+    /// Who hosts it, if it says.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "providers::only_in_text")]
+    pub provider: Option<Provider>,
 }
 
 /// A checked charter, and the id that every signature in the federation is bound to.

@@ -7,7 +7,7 @@ import { drawSponsors, drawStuck } from "./fees.js";
 import { drawAddress, drawBrake, drawHeld, drawReserves } from "./funds.js";
 import { enableLookup } from "./lookup.js";
 import { lastKnown } from "./memory.js";
-import { drawReplicas, drawSigners, drawSwitchOff } from "./nodes.js";
+import { drawProviders, drawReplicas, drawSigners, drawSwitchOff } from "./nodes.js";
 import { drawEpochs, drawRotation } from "./rotation.js";
 import { drawVerdict } from "./verdict.js";
 
@@ -29,7 +29,7 @@ function draw({ answer, isSilent }) {
   drawSponsors(answer);
   if (!known) return;
   const panels = [drawAbout, drawFigures, drawRotation, drawSigners, drawSwitchOff, drawStuck, drawWaits];
-  panels.push(drawReserves, drawEpochs, drawAddress, drawHeld, drawBrake);
+  panels.push(drawReserves, drawEpochs, drawAddress, drawHeld, drawBrake, drawProviders);
   for (const panel of panels) panel({ ...answer, ...known, live });
 }
 

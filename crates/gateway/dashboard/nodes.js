@@ -1,6 +1,6 @@
 // Each signer's and each replica's health, and who may switch off.
 
-import { byName, duration, empty, h, number, pill, prose, show, spread } from "./dom.js";
+import { byName, duration, empty, h, number, pill, prose, show, some, spread } from "./dom.js";
 import { outlook } from "./verdict.js";
 
 /** Tips differ by a block or two merely because reports are not made at the same moment. */
@@ -94,4 +94,16 @@ export function drawSwitchOff({ operators, replicas, live }) {
     return [...alike].map(([reason, group]) => h("div.row", spread(h("b", names(group)), pill(tone, label)), h("small", prose(reason))));
   });
   show("switch-off", groups);
+}
+
+export function drawProviders({ members, replicas, live }) {
+  if (!live) return show("providers", empty("Unknown: old data cannot show which nodes would be left."));
+  const row = ({ provider, outlasted, reason }) => {
+    const names = (nodes) => nodes.filter((it) => it.provider === provider).map((it) => it.name);
+    const hosted = [["Signers", names(members.items.filter((it) => it.epochs.length))], ["Replicas", names(replicas.items)]];
+    const verdict = outlasted === null ? ["idle", "unknown"] : outlasted ? ["good", "outlasted"] : ["warn", "not outlasted"];
+    const lines = hosted.filter(([, all]) => all.length).map(([kind, all]) => h("small", `${kind}: ${some(all)}`));
+    return h("div.row", spread(h("b", provider ?? "(not named)"), pill(...verdict)), lines, h("small", reason));
+  };
+  show("providers", members.providers.map(row));
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{Card, Digest, Key, genesis::Replica};
+use federation::{Card, Digest, Key, Provider, genesis::Replica, providers::place};
 use keys::{ReplicaKey, SignerKeys};
 use serde::{Deserialize, Serialize};
 use service::files;
@@ -18,6 +18,7 @@ use crate::custodian::Custodian;
 pub struct Draft {
     name: String,
     endpoint: String,
+    provider: Option<Provider>,
     identity: Key,
     encryption: Key,
     custodian: Key,
@@ -26,21 +27,22 @@ pub struct Draft {
 
 impl Draft {
     /// On the signer's machine.
-    pub fn new(name: &str, endpoint: &str, signer: &SignerKeys, custodian: Key) -> Result<Self> {
+    pub fn new(
+        name: &str,
+        endpoint: &str,
+        provider: Option<Provider>,
+        signer: &SignerKeys,
+        custodian: Key,
+    ) -> Result<Self> {
         Card::check_form(name, endpoint)?;
         ensure!(custodian.point().is_some(), "{custodian} is not a public key");
         let secrets = [&signer.identity, signer.newest_encryption()];
         let [identity, encryption] = secrets.map(|secret| Key::from(secret.public()));
-        let message = Card::message(name, endpoint, [identity, encryption, custodian]);
+        let message =
+            Card::message(name, &place(endpoint, provider.as_ref()), [identity, encryption, custodian]);
         let signer_proofs = secrets.map(|secret| secret.sign(&message.0));
-        Ok(Self {
-            name: name.into(),
-            endpoint: endpoint.into(),
-            identity,
-            encryption,
-            custodian,
-            signer_proofs,
-        })
+        let (name, endpoint) = (name.into(), endpoint.into());
+        Ok(Self { name, endpoint, provider, identity, encryption, custodian, signer_proofs })
     }
 
     /// Reads one.
@@ -55,18 +57,24 @@ impl Draft {
 
     /// On the cold machine.
     pub fn sign(self, key: &Custodian) -> Result<Card> {
-        let Self { name, endpoint, identity, encryption, custodian, signer_proofs: [first, second] } = self;
+        let Self { name, endpoint, provider, identity, encryption, custodian, signer_proofs } = self;
         ensure!(custodian == key.key(), "the draft names another custodian key, {custodian}");
-        let message = Card::message(&name, &endpoint, [identity, encryption, custodian]);
-        let proofs = [first, second, key.sign(&message)?];
-        let card = Card { name, endpoint, identity, encryption, custodian, proofs };
+        let message =
+            Card::message(&name, &place(&endpoint, provider.as_ref()), [identity, encryption, custodian]);
+        let proofs = [signer_proofs[0], signer_proofs[1], key.sign(&message)?];
+        let card = Card { name, endpoint, provider, identity, encryption, custodian, proofs };
         card.check()?;
         Ok(card)
     }
 
     /// Its summary, which the custodian's signature will not change.
     pub fn summary(&self) -> Summary {
-        Summary::new(&self.name, &self.endpoint, [self.identity, self.encryption, self.custodian])
+        Summary::new(
+            &self.name,
+            &self.endpoint,
+            self.provider.as_ref(),
+            [self.identity, self.encryption, self.custodian],
+        )
     }
 }
 
@@ -88,16 +96,17 @@ pub fn write_replica(path: &Path, card: &Replica) -> Result<()> {
 }
 
 /// A replica's card.
-pub fn replica(name: &str, peer_address: &str, client_address: &str, key: &ReplicaKey) -> Result<Replica> {
-    Card::check_form(name, peer_address)?;
-    Card::check_form(name, client_address)?;
-    let key = replica_public_key(key);
-    Ok(Replica {
-        name: name.into(),
-        key,
-        peer_address: peer_address.into(),
-        client_address: client_address.into(),
-    })
+pub fn replica(
+    name: &str,
+    peer: &str,
+    client: &str,
+    provider: Option<Provider>,
+    key: &ReplicaKey,
+) -> Result<Replica> {
+    Card::check_form(name, peer)?;
+    Card::check_form(name, client)?;
+    let (name, peer_address, client_address) = (name.into(), peer.into(), client.into());
+    Ok(Replica { name, key: replica_public_key(key), peer_address, client_address, provider })
 }
 
 /// Reads a replica's card.
@@ -106,8 +115,9 @@ pub fn read_replica(path: &Path) -> Result<Replica> {
 }
 
 /// A replica's card in one line. It may come from anyone's file, so it cannot begin another.
-pub fn replica_line(Replica { name, key, peer_address, client_address }: &Replica) -> String {
-    let [name, peer, client] = [name, peer_address, client_address].map(|text| text.escape_debug());
+pub fn replica_line(Replica { name, key, peer_address, client_address, provider }: &Replica) -> String {
+    let peer = place(peer_address, provider.as_ref());
+    let [name, peer, client] = [name, &peer, client_address].map(|text| text.escape_debug());
     format!("{name}\t{peer}\t{client}\t{}", hex::encode(key))
 }
 
@@ -123,25 +133,27 @@ pub struct Summary {
     pub name: String,
     /// Where its signer listens.
     pub endpoint: String,
-    /// 128 bits of a hash of the name, the endpoint and the three keys: short enough to read out on a call.
+    /// Who hosts it.
+    pub provider: Option<Provider>,
+    /// 128 bits of a hash of these and the three keys: short enough to read out on a call.
     pub fingerprint: String,
 }
 
 impl Summary {
     /// The summary of a card.
     pub fn of(card: &Card) -> Self {
-        Self::new(&card.name, &card.endpoint, card.keys())
+        Self::new(&card.name, &card.endpoint, card.provider.as_ref(), card.keys())
     }
 
-    fn new(name: &str, endpoint: &str, keys: [Key; 3]) -> Self {
-        let Digest(hash) = Card::message(name, endpoint, keys);
+    fn new(name: &str, endpoint: &str, provider: Option<&Provider>, keys: [Key; 3]) -> Self {
+        let Digest(hash) = Card::message(name, &place(endpoint, provider), keys);
         let fingerprint = hash[..16].chunks(4).map(hex::encode).collect::<Vec<_>>().join("-");
-        Self { name: name.into(), endpoint: endpoint.into(), fingerprint }
+        Self { name: name.into(), endpoint: endpoint.into(), provider: provider.cloned(), fingerprint }
     }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}\t{}\t{}", self.name, self.endpoint, self.fingerprint)
+        write!(f, "{}\t{}\t{}", self.name, place(&self.endpoint, self.provider.as_ref()), self.fingerprint)
     }
 }

@@ -301,6 +301,7 @@ mod tests {
             key: [0; 32],
             peer_address: String::new(),
             client_address: String::new(),
+            provider: None,
         };
         let mut replicas = ["a", "b", "c", "d"].map(replica);
         assert!(put_first(&mut replicas, &["e".into()]).is_err());

@@ -83,7 +83,13 @@ impl Renewal {
         work: WorkFactor,
     ) -> Result<Renewed> {
         let keys = SignerKeys::generate();
-        let card = Draft::new(&self.card.name, &self.endpoint, &keys, self.card.custodian)?;
+        let card = Draft::new(
+            &self.card.name,
+            &self.endpoint,
+            self.card.provider.clone(),
+            &keys,
+            self.card.custodian,
+        )?;
         let (key_file, text) = (self.key_file(), self.next_config(passphrase_file)?);
         let config = self.folder.join(self.config_file.file_name().context("the configuration is no file")?);
         let draft = self.folder.join(format!("{}.draft", self.card.name));

@@ -6,7 +6,7 @@ use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, bail, ensure};
-use federation::{Card, Genesis, Key};
+use federation::{Card, Genesis, Key, Provider};
 use keys::{KeyFile, Passphrase, ReplicaKey, SignerKeys, SponsorKey, WorkFactor};
 use service::files::{self, Readers};
 
@@ -47,6 +47,8 @@ pub struct Operator {
     pub name: String,
     /// Where the others reach it.
     pub host: String,
+    /// Who hosts that machine.
+    pub provider: Option<Provider>,
     /// Its signer's port, from which the others follow.
     pub port: u16,
     /// Its custodian's key.
@@ -80,14 +82,14 @@ impl Operator {
             keys::AnyKeys::open(file.as_ref(), &passphrase)?;
         }
         let keys: SignerKeys = open_or_create(SIGNER_KEY, &passphrase, work)?;
-        let draft = Draft::new(name, &endpoint, &keys, self.custodian)?;
+        let draft = Draft::new(name, &endpoint, self.provider.clone(), &keys, self.custodian)?;
         is_there(&card_file, &draft.summary(), |file| Ok(Summary::of(&card::read(file)?)))?;
         if !is_there(&draft_file, &draft.summary(), |file| Ok(Draft::read(file)?.summary()))? {
             draft.write(&draft_file)?;
         }
         if self.replica || Path::new(REPLICA_KEY).exists() {
             let key: ReplicaKey = open_or_create(REPLICA_KEY, &passphrase, work)?;
-            let card = card::replica(name, &peer, &client, &key)?;
+            let card = card::replica(name, &peer, &client, self.provider.clone(), &key)?;
             if !is_there(&replica_file, &card, card::read_replica)? {
                 card::write_replica(&replica_file, &card)?;
             }
@@ -142,7 +144,7 @@ fn open_or_create<K: KeyFile>(file: &str, passphrase: &Passphrase, work: WorkFac
 fn is_there<T: PartialEq>(file: &Path, wanted: &T, read: impl Fn(&Path) -> Result<T>) -> Result<bool> {
     ensure!(
         !file.exists() || read(file)? == *wanted,
-        "{} has another host, port or key. If no federation uses it yet, delete your draft, cards and \
+        "{} has another host, port, provider or key. If no federation uses it yet, delete your draft, cards and \
          configurations, keep the keys, and run this again",
         file.display()
     );

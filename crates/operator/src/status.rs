@@ -10,8 +10,8 @@ use client::{
     },
     words::{cover, date, names, sat, span, word},
 };
-use federation::bequests::KeyState;
 use federation::{Epoch, FeeRate};
+use federation::{bequests::KeyState, providers::ProviderLoss};
 use serde::Serialize;
 
 /// What `custody status` shows: `/v1/status`, and the other reads that an operator wants with it.
@@ -21,6 +21,7 @@ pub struct Status {
     status: api::Status,
     reserves: Reserves,
     keys: Vec<KeyMargin>,
+    providers: Vec<ProviderLoss>,
     /// The epochs that have retired, each with the state of its key.
     retired: Vec<api::EpochView>,
     /// The signers that are still needed.
@@ -48,6 +49,7 @@ impl Status {
             status,
             reserves,
             keys: members.keys,
+            providers: members.providers,
             retired: epochs.items.into_iter().filter(|it| it.retired_time.is_some()).collect(),
             members: serving.collect(),
             replicas,
@@ -137,6 +139,8 @@ impl fmt::Display for Status {
         writeln!(f, "\nMEMBER\tEPOCHS\tTIP\tHEARD\tPROBLEM")?;
         self.members.iter().try_for_each(|member| write_member(f, member, self.is_held_up(member)))?;
         write_replicas(f, &self.replicas)?;
+        writeln!(f, "\nPROVIDER\tITS LOSS")?;
+        self.providers.iter().try_for_each(|loss| writeln!(f, "{}\t{}", loss.name(), loss.reason))?;
         let params = toml::Table::try_from(&status.params).map_err(|_| fmt::Error)?;
         let params: Vec<_> = params.iter().map(|(name, value)| format!("{name}={value}")).collect();
         writeln!(f, "\nPARAMETERS")?;

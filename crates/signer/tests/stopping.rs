@@ -25,6 +25,7 @@ fn a_signer_that_has_stopped_keeps_its_folder_until_its_process_ends() {
         key: bulletin::ReplicaKey::from_bytes(*ReplicaKey::generate().0).public(),
         peer_address: "p:1".into(),
         client_address: "c:1".into(),
+        provider: None,
     };
     let charter = Charter {
         rules: federation::RULES,

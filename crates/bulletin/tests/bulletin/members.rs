@@ -64,6 +64,7 @@ impl Members {
             key: it.key,
             peer_address: it.peer_address.clone(),
             client_address: it.client_address.clone(),
+            provider: None,
         };
         let charter = Charter {
             rules: federation::RULES,

@@ -2,8 +2,8 @@
 
 use bitcoin::{Amount, Network};
 use federation::{
-    CeremonyId, Digest, Epoch, Height, Key, Params, Position, Rules, Sequence, Timestamp, epochs::EpochState,
-    withdrawals::Deferral,
+    CeremonyId, Digest, Epoch, Height, Key, Params, Position, Provider, Rules, Sequence, Timestamp,
+    epochs::EpochState, providers::ProviderLoss, withdrawals::Deferral,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -134,6 +134,9 @@ pub struct Members {
     pub items: Vec<Member>,
     /// Every key that has not retired, oldest first.
     pub keys: Vec<KeyMargin>,
+    /// What the loss of each provider would do.
+    #[serde(default)]
+    pub providers: Vec<ProviderLoss>,
 }
 
 /// One signer, as the log knows it.
@@ -147,6 +150,8 @@ pub struct Member {
     pub identity: Key,
     /// Where other signers reach it.
     pub endpoint: String,
+    /// Who hosts it, if its card says.
+    pub provider: Option<Provider>,
     /// The unretired epochs that it is a member of.
     pub epochs: Vec<Epoch>,
     /// Those in which it has proven its share.
@@ -285,6 +290,8 @@ pub struct Replica {
     pub name: String,
     /// Its client address there.
     pub address: String,
+    /// Who hosts it, if its card says.
+    pub provider: Option<Provider>,
     /// Whether it answers this gateway.
     pub reachable: bool,
     /// Whether it says that it votes, and has just seen the log grow.

@@ -6,9 +6,10 @@ use bitcoin::{
     secp256k1::{PublicKey, schnorr::Signature},
 };
 use federation::{
-    Basis, CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId, Rules,
-    Statement, Timestamp,
+    Basis, Card, CeremonyId, Digest, FeeRate, Height, Key, KeyId, PlanNumber, Position, Request, RequestId,
+    Rules, Statement, Timestamp,
     attestation::Attestation,
+    genesis::Replica,
     governance::{Action, Motion},
     settlement::{Chunk, Memo, Observation, Output, Report, Stuck, Summary},
 };
@@ -120,4 +121,32 @@ fn a_request_is_encoded_as_documented() {
     );
     entry[0] = 0;
     assert!(federation::Entry::open(&entry, &federation).is_err(), "the bound cannot be taken off");
+}
+
+#[test]
+fn a_provider_follows_an_address_in_bytes_and_is_a_field_in_text() {
+    let [identity, encryption, custodian] =
+        [1, 2, 3].map(|it| threshold::Secret::from_bytes(&[it; 32]).unwrap());
+    let [plain, hosted] =
+        ["h:1", "h:1@acme"].map(|place| Card::new("a", place, &identity, &encryption, &custodian));
+    assert_eq!((&*hosted.endpoint, &hosted.provider), ("h:1", &"acme".parse().ok()));
+    for (card, start) in [(&plain, &b"\x01a\x03h:1"[..]), (&hosted, b"\x01a\x08h:1@acme")] {
+        let (bytes, text) = (postcard::to_stdvec(card).unwrap(), toml::to_string(card).unwrap());
+        assert!(bytes.starts_with(start) && bytes.len() == start.len() + 3 * 32 + 3 * 65);
+        assert!(
+            text.contains("endpoint = \"h:1\"") && text.contains("provider") == (card == &hosted),
+            "{text}"
+        );
+        assert_eq!((&postcard::from_bytes(&bytes).unwrap(), &toml::from_str(&text).unwrap()), (card, card));
+        card.check().unwrap();
+    }
+    assert!(Card { provider: None, ..hosted.clone() }.check().is_err(), "the signatures cover it");
+    assert!(Card::new("a", "h:1@Acme", &identity, &encryption, &custodian).check().is_err());
+
+    let (peer_address, client_address) = ("p:1".into(), "c:1".into());
+    let replica =
+        Replica { name: "b".into(), key: [0; 32], peer_address, client_address, provider: hosted.provider };
+    let bytes = postcard::to_stdvec(&replica).unwrap();
+    assert!(bytes.ends_with(b"\x08p:1@acme\x03c:1"));
+    assert_eq!(postcard::from_bytes(&bytes), Ok(replica));
 }

@@ -106,6 +106,7 @@ impl World {
             key: replica_key(1),
             peer_address: "p:1".into(),
             client_address: "c:1".into(),
+            provider: None,
         };
         let committee = Committee::new(members[..4].iter().map(|m| m.card.clone()).collect(), None, None);
         let charter = Charter {

@@ -103,6 +103,7 @@ impl Site {
                 key: bulletin::ReplicaKey::from_bytes(*key.0).public(),
                 peer_address: ports.address(0).to_string(),
                 client_address: ports.address(1).to_string(),
+                provider: None,
             }],
             committee: founder.committee.clone(),
         };

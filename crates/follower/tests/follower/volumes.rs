@@ -38,6 +38,7 @@ impl Spare {
             key: bulletin::ReplicaKey::from_bytes(*key.0).public(),
             peer_address: ports.address(0).to_string(),
             client_address: ports.address(1).to_string(),
+            provider: None,
         };
         Self { running: site.run_replica(name, &key, &ports, edit), card, key, ports }
     }
@@ -47,7 +48,7 @@ impl Spare {
     }
 
     pub fn info(&self) -> bulletin::ReplicaInfo {
-        let Replica { name, key, peer_address, client_address } = self.card.clone();
+        let Replica { name, key, peer_address, client_address, .. } = self.card.clone();
         bulletin::ReplicaInfo { name, key, peer_address, client_address }
     }
 

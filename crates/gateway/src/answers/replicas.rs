@@ -155,6 +155,7 @@ fn replica(seen: &Seen, all: &[Seen]) -> Replica {
     Replica {
         name: card.name.clone(),
         address: card.client_address.clone(),
+        provider: card.provider.clone(),
         reachable: *reachable,
         voting: *voting,
         idle_ms: if *voting { 0 } else { idle.as_millis() as u64 },
@@ -216,6 +217,7 @@ mod tests {
             key: [key; 32],
             peer_address: format!("{host}:1"),
             client_address: format!("{host}:2"),
+            provider: None,
         };
         assert!(is_same_process(&card(1, "127.0.0.1"), &card(1, "localhost")));
         assert!(!is_same_process(&card(1, "127.0.0.1"), &card(2, "127.0.0.2")));

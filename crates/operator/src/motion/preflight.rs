@@ -6,7 +6,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
 use client::words::sat;
 use federation::governance::{Action, Motion};
-use federation::{Amendment, Amount, Card, FeeRate, Rules, State, genesis::Replica};
+use federation::providers::{ProviderLoss, Quorum};
+use federation::{Amendment, Amount, Card, Epoch, FeeRate, Rules, State, genesis::Replica};
 use follower::census::Health;
 use futures::future::join_all;
 use replica::{Clock, check_clock};
@@ -37,10 +38,11 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
     }
     let rules = if let Action::Amend(amendment) = &motion.action { amendment.rules } else { state.rules() };
     // The sweep of an amendment that also rotates is paid for under the new parameters.
-    let mut amended = None;
+    let (mut amended, mut ready_replicas) = (None, None);
     match &motion.action {
         Action::Amend(amendment) if standing == Standing::Open => {
-            check_amendment(log, amendment, amended.insert(state.amended(amendment)), &mut checks).await
+            let next = amended.insert(state.amended(amendment));
+            ready_replicas = Some(check_amendment(log, amendment, next, &mut checks).await);
         }
         // While nobody can sign, to pass a payout only lets in more requests that cannot be paid.
         Action::Pass { .. } => checks.require("active key", active_key_can_sign(state, "later payouts")),
@@ -54,10 +56,19 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
         }
         _ => {}
     }
+    let is_able = |epoch, card: &Card| state.able(state.holders(epoch).epoch).any(|it| *it == card.identity);
+    let key = |(epoch, holders)| Quorum::of_key(epoch, holders, |card| is_able(epoch, card));
+    let mut quorums = Vec::from_iter(state.keys_in_use().map(key));
     if let Some(committee) = motion.action.committee() {
         let callees = committee.members.iter().map(|card| member(state, card, rules));
-        call_all("members", callees, committee.min_ready.into(), &mut checks).await;
+        let ready = call_all("members", callees, committee.min_ready.into(), &mut checks).await;
+        let next = state.active().map_or(Epoch(0), |active| active.epoch + 1);
+        quorums.push(Quorum::of_key(next, committee, |card| ready.contains(&card.name)));
         checks.require("old key", active_key_can_sign(state, "the sweep"));
+        for (epoch, holders) in state.keys_in_use() {
+            let able = holders.members.iter().filter(|card| is_able(epoch, card)).count();
+            checks.advise(&format!("margin of epoch {epoch}"), margin(able, holders.threshold()));
+        }
         let state = amended.as_ref().unwrap_or(state);
         checks.require("reserve", reserve_covers_sweep(state, state.sweep_fee_rate(), Amount::ZERO));
         checks.advise(
@@ -65,10 +76,40 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
             reserve_covers_sweep(state, state.params().max_fee_rate, Amount::ZERO),
         );
     }
+    if amended.is_some() || motion.action.committee().is_some() {
+        let ready = match ready_replicas {
+            Some(ready) => ready,
+            None => replicas_that_answer(log).await,
+        };
+        let replicas = &amended.as_ref().unwrap_or(state).volume().replicas;
+        quorums.push(Quorum::of_log(replicas, |card| ready.contains(&card.name)));
+        for loss in ProviderLoss::of_each(&quorums) {
+            let (subject, reason) = (format!("loss of provider {}", loss.name()), loss.reason);
+            checks.advise(
+                &subject,
+                if loss.outlasted == Some(true) { Ok(reason) } else { Err(anyhow!(reason)) },
+            );
+        }
+    }
     checks
 }
 
-async fn check_amendment(log: &Log, amendment: &Amendment, next: &State, checks: &mut Checks) {
+fn margin(able: usize, needed: usize) -> Result<String> {
+    let count = format!("{able} members can sign, and it needs {needed}");
+    ensure!(able >= needed, "{count}, so its coins cannot move");
+    ensure!(able > needed, "{count}, so one more loss would freeze its coins");
+    Ok(count)
+}
+
+async fn replicas_that_answer(log: &Log) -> Vec<String> {
+    let cluster = log.federation().cluster_of(log.state().volume());
+    let sightings = join_all(cluster.replicas.iter().map(|replica| cluster.sight(replica))).await;
+    let ours = cluster.replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting == Sighting::Ours);
+    ours.map(|(replica, _)| replica.name.clone()).collect()
+}
+
+/// Gives the names of the next volume's replicas that are ready.
+async fn check_amendment(log: &Log, amendment: &Amendment, next: &State, checks: &mut Checks) -> Vec<String> {
     let state = log.state();
     let members = state.serving_committees().chain(&amendment.committee).map(|it| it.members.len()).max();
     let sound = founding::check_for_real_coins(state.network(), next.params(), members.unwrap_or(0));
@@ -91,7 +132,7 @@ async fn check_amendment(log: &Log, amendment: &Amendment, next: &State, checks:
         }
     }
 
-    call_replicas(log, "replica", &amendment.replicas, amendment.rules, checks).await;
+    let ready = call_replicas(log, "replica", &amendment.replicas, amendment.rules, checks).await;
     // An entry in `follower.replicas` can be made before its card is listed, and this node would then call that address.
     for (card, used) in amendment.replicas.iter().zip(log.federation().cluster_of(next.volume()).replicas) {
         let is_redirected =
@@ -110,12 +151,20 @@ async fn check_amendment(log: &Log, amendment: &Amendment, next: &State, checks:
     if amendment.rules != state.rules() && today.iter().any(|card| !amendment.replicas.contains(card)) {
         call_replicas(log, "old replica", today, amendment.rules, checks).await;
     }
+    ready
 }
 
-async fn call_replicas(log: &Log, kind: &str, replicas: &[Replica], rules: Rules, checks: &mut Checks) {
+async fn call_replicas(
+    log: &Log,
+    kind: &str,
+    replicas: &[Replica],
+    rules: Rules,
+    checks: &mut Checks,
+) -> Vec<String> {
     let (began, needed) = (Instant::now(), replicas.len() - (replicas.len() - 1) / 3);
     let answers = join_all(replicas.iter().map(|card| call_replica(log, card, rules, began))).await;
     let together = check_together(&answers.iter().flatten().collect::<Vec<_>>(), needed);
+    let ready = answers.iter().flatten().map(|it| it.name.to_owned()).collect();
     let callees = replicas.iter().zip(answers).map(|(card, answer)| Callee {
         name: format!("{kind} {}", card.name),
         is_new: !log.state().volume().replicas.contains(card),
@@ -125,6 +174,7 @@ async fn call_replicas(log: &Log, kind: &str, replicas: &[Replica], rules: Rules
     if let Err(problem) = together {
         checks.require(&format!("{kind}s together"), Err(problem));
     }
+    ready
 }
 
 /// A replica that is ready by itself.
@@ -174,19 +224,21 @@ struct Callee<F> {
 }
 
 /// A node that is down today is no reason to hold the motion up, but nobody should bring in one that is down.
+/// Gives the names of those that are ready.
 async fn call_all(
     group: &str,
     callees: impl Iterator<Item = Callee<impl Future<Output = Result<String>>>>,
     needed: usize,
     checks: &mut Checks,
-) {
+) -> Vec<String> {
     let called = join_all(callees.map(async |it| (it.name, it.is_new, it.answer.await))).await;
-    let ready = called.iter().filter(|(.., answer)| answer.is_ok()).count();
-    let count = format!("{ready} of {} are ready, and it takes {needed}", called.len());
+    let ready = Vec::from_iter(called.iter().filter(|(.., answer)| answer.is_ok()).map(|it| it.0.clone()));
+    let count = format!("{} of {} are ready, and it takes {needed}", ready.len(), called.len());
     for (name, is_new, answer) in called {
         if is_new { checks.require(&name, answer) } else { checks.advise(&name, answer) }
     }
-    checks.require(group, if ready >= needed { Ok(count) } else { Err(anyhow::Error::msg(count)) });
+    checks.require(group, if ready.len() >= needed { Ok(count) } else { Err(anyhow!(count)) });
+    ready
 }
 
 fn member<'a>(
@@ -199,7 +251,7 @@ fn member<'a>(
 }
 
 async fn call_replica<'a>(log: &Log, card: &'a Replica, rules: Rules, began: Instant) -> Result<Ready<'a>> {
-    let Replica { name, key, peer_address, client_address } = card.clone();
+    let Replica { name, key, peer_address, client_address, .. } = card.clone();
     let replica = ReplicaInfo { name, key, peer_address, client_address };
     let (state, cluster) = (log.state(), log.federation().cluster());
     match cluster.sight(&replica).await {

@@ -192,10 +192,8 @@ fn release(state: &State, deposit: &OutPoint, account: Key) -> String {
 impl Difference {
     fn between(before: &Committee, after: &Committee) -> Self {
         let has = |committee: &Committee, card: &Card| {
-            let same = |other: &Card| {
-                (&other.name, &other.endpoint, other.keys()) == (&card.name, &card.endpoint, card.keys())
-            };
-            committee.members.iter().any(same)
+            let face = |card: &Card| (card.name.clone(), card.place(), card.keys());
+            committee.members.iter().any(|other| face(other) == face(card))
         };
         let only_in = |one: &Committee, other| {
             one.members.iter().filter(|card| !has(other, card)).map(Summary::of).collect()

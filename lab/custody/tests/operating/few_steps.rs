@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use bitcoin::bip32::{Xpriv, Xpub};
 use bitcoin::{Address, Amount, NetworkKind, TxOut, secp256k1::Secp256k1};
+use serde_json::json;
 use service::Ports;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -16,6 +17,7 @@ use crate::units::Units;
 
 /// The founders, and then one who joins later.
 const NAMES: [&str; 8] = ["alice", "bob", "carol", "dave", "erin", "frank", "grace", "heidi"];
+const PROVIDERS: [&str; 8] = ["Acme Cloud", "acme_cloud", "ACME-cloud", "b", "b", "c", "d", "d"];
 const FOUNDERS: usize = 7;
 const SPONSORS: usize = 2;
 const PORTS_EACH: usize = 7;
@@ -142,6 +144,7 @@ impl Seven {
         let [mut hot, mut cold] =
             ["hot", "cold"].map(|kind| Machine::new(self.world.root.path().join(format!("{name}-{kind}"))));
         hot.set("NAME", name).set("HOST", "127.0.0.1").set("CUSTODY_GATEWAY", self.gateway(operator));
+        hot.set("PROVIDER", PROVIDERS[operator]);
         hot.set("LEDGER", format!("http://{name}:password@{}", self.world.ledger_address));
         hot.set("CUSTODY_PASSPHRASE", format!("what {name} has sealed"));
         let options = format!("--port {port} {}", if operator < SPONSORS { "--sponsor" } else { "" });
@@ -170,13 +173,24 @@ async fn seven_operators_with_key_files_found_a_federation_in_at_most_40_command
     assert_eq!(seven.typed.0.get(), 39, "the guide gives this number");
     seven.world.assert_pays().await;
 
+    let status = seven.machines[0].await_json("status", "/providers/1/outlasted", true).await;
+    let acme = "NOT outlasted: epoch 0 would have 4, and needs 5; the log would have 4, and needs 5";
+    assert_eq!(
+        status["providers"][0],
+        json!({ "provider": "acme-cloud", "outlasted": false, "reason": acme })
+    );
+
     let alice = seven.machines[0].set("FEE", 2_000);
     let id = labelled(&alice.step("propose-parameters").await, "Motion id");
     let reviewed = alice.retry_script(step("vote")).await;
-    for expected in ["withdrawal_fee: 1000 -> 2000", &format!("custody motion approve new.motion --id {id}")]
+    for expected in
+        ["withdrawal_fee: 1000 -> 2000", &format!("custody motion approve new.motion --id {id}"), acme]
     {
         assert!(reviewed.contains(expected), "{reviewed}");
     }
+    // With Grace's signer gone, the two at `b` cannot be spared either.
+    seven.machines[FOUNDERS - 1].kill("signer").await;
+    seven.machines[0].await_json("status", "/providers/1/outlasted", false).await;
 }
 
 #[tokio::test]
@@ -207,6 +221,7 @@ async fn with_devices_an_operator_and_its_replica_are_replaced_in_at_most_15_com
         let voted = eventually("the checks", async || with_device(machine, voter, &script).await).await;
         let expected = if voter < 4 { format!("Approvals: {};", voter + 1) } else { "is carried".into() };
         assert!(voted.contains(&expected), "{voted}");
+        assert!(voted.contains("I don't know, since some cards name no provider"), "{voted}");
         assert!(machine.retry_script(&script).await.contains(&expected), "a second run needs no device");
     }
     machines[0].set("EPOCH", 1).run(typed.step("watch-rotation")).await;
@@ -235,6 +250,8 @@ async fn init_goes_on_after_mistakes_and_never_replaces_a_key() {
     let (alice, init) = alone(&folder, &ports);
     alice.assert_fails(&format!("HOST=alice.example:7100; {init}"), "no port").await;
     alice.assert_fails(&format!("NAME=../alice; {init}"), "../alice").await;
+    let refusal = alice.attempt(&format!("{init} --provider '<b>acme'")).await.stderr;
+    assert!(String::from_utf8_lossy(&refusal).contains("small letters, digits"));
     assert!(!alice.file("signer.key").exists());
     assert!(String::from_utf8_lossy(&alice.attempt(&init).await.stderr).contains("no signature was entered"));
     let files = || {

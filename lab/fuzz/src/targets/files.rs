@@ -23,7 +23,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (balances, list) =
         BalancesFile::encode("b", vec![(Key([1; 32]), sats(5)), (Key([2; 32]), sats(7))]).unwrap();
     let replica =
-        Replica { name: "b1".into(), key: [1; 32], peer_address: "p:1".into(), client_address: "c:1".into() };
+        Replica { name: "b1".into(), key: [1; 32], peer_address: "p:1".into(), client_address: "c:1".into(), provider: None };
     let charter = Charter {
         rules: federation::RULES,
         network: bitcoin::Network::Regtest,

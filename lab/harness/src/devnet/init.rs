@@ -122,13 +122,7 @@ impl<'a> Member<'a> {
 
     fn card(&self) -> Card {
         let Self { node, keys, custodian } = self;
-        Card::new(
-            &node.name,
-            &node.address(node.ports[0]),
-            &keys.identity,
-            keys.newest_encryption(),
-            &custodian.0,
-        )
+        Card::new(&node.name, &node.place(), &keys.identity, keys.newest_encryption(), &custodian.0)
     }
 
     /// The custodian's key is cold even here: it lies outside the signer's folder, and no bundle takes it.
@@ -145,6 +139,7 @@ fn describe_replica(node: &Node, key: &ReplicaKey) -> Replica {
         key: bulletin::ReplicaKey::from_bytes(*key.0).public(),
         peer_address: node.address(node.ports[0]),
         client_address: node.address(node.ports[1]),
+        provider: node.provider.map(Into::into),
     }
 }
 

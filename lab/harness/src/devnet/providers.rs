@@ -5,7 +5,7 @@ use std::fmt;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::{Options, Role, Usage};
+use super::{Node, Options, Role, Usage};
 
 /// A company that hosts nodes, named after its region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ValueEnum)]
@@ -31,6 +31,19 @@ impl Provider {
 impl fmt::Display for Provider {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.pad(self.to_possible_value().expect("none is skipped").get_name())
+    }
+}
+
+impl From<Provider> for federation::Provider {
+    fn from(provider: Provider) -> Self {
+        provider.to_string().parse().expect("it is a plain word")
+    }
+}
+
+impl Node {
+    /// A signer's endpoint and provider, for its card.
+    pub(super) fn place(&self) -> String {
+        federation::providers::place(&self.address(self.ports[0]), self.provider.map(Into::into).as_ref())
     }
 }
 
@@ -93,6 +106,9 @@ mod tests {
             members = next;
         }
         assert_eq!(devnet.node("b3").unwrap().provider, Some(Provider::Europe));
+        let charter = &devnet.federation.genesis.charter;
+        assert_eq!(charter.replicas[2].provider, Some(Provider::Europe.into()));
+        assert_eq!(charter.committee.members[1].provider, Some(Provider::West.into()));
     }
 
     #[test]

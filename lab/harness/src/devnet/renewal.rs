@@ -63,7 +63,7 @@ impl Devnet {
     pub(crate) fn card_for(&self, member: &str, node: &str) -> Result<Card> {
         let (folder, node) = (self.dir.join(node), self.node(node)?);
         let keys = SignerKeys::unlock(folder.join(KEY_FILE), Some(&folder.join(PASSPHRASE)))?;
-        let (endpoint, custodian) = (node.address(node.ports[0]), self.custodian_key(member)?);
-        Ok(Card::new(member, &endpoint, &keys.identity, keys.newest_encryption(), &custodian.0))
+        let custodian = self.custodian_key(member)?;
+        Ok(Card::new(member, &node.place(), &keys.identity, keys.newest_encryption(), &custodian.0))
     }
 }

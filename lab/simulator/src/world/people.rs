@@ -103,6 +103,7 @@ impl People {
             key: [1; 32],
             peer_address: "b1:1".into(),
             client_address: "b1:2".into(),
+            provider: None,
         };
         let charter = Charter {
             rules: federation::RULES,

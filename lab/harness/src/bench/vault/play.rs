@@ -106,7 +106,8 @@ impl<'a> World<'a> {
         let (balances, file) = BalancesFile::encode("balances", balances)?;
         let accounts = Accounts::opening(&balances, &file[..])?;
         let (peer_address, client_address) = ("localhost:2".into(), "localhost:3".into());
-        let replicas = vec![Replica { name: "b1".into(), key: [1; 32], peer_address, client_address }];
+        let replicas =
+            vec![Replica { name: "b1".into(), key: [1; 32], peer_address, client_address, provider: None }];
         let mut miner = Miner::new(params.block_vbytes);
         let sponsorship = Sponsorship::new(&mut miner, scenario.sponsor);
         let committee = members[0].committee();
