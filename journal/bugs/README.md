@@ -392,3 +392,7 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 840 | [Two releases voted in one segment](840-two-releases-voted-in-one-segment.md) | fixed before any release | An outside verifier must learn the epoch. |
 | 841 | [Two replicas can turn each other away for some seconds](841-replicas-turn-each-other-away.md) | open | |
 | 850 | [The outside checker took a part's timing for a turn's](850-the-checker-took-parts-for-turns.md) | fixed, in the checker | |
+| 945 | [A thief could use up the id of a freeze, a cancellation or a change](945-a-thief-used-up-a-freezes-id.md) | fixed before any release | A control's id has 26 random bits. |
+| 946 | [During a pause, a thief could lock an account's owner out](946-a-pause-let-a-thief-lock-the-owner-out.md) | fixed before any release | Nor can the owner set a first policy then. |
+| 947 | [A busy account's approvers could sign nothing](947-a-busy-account-could-not-be-guarded.md) | fixed before any release | |
+| 948 | [The proof of one request could pass for the closing of an order](948-a-freeze-proved-a-closing.md) | fixed before any release | |

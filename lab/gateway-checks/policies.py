@@ -37,8 +37,9 @@ def encode_control(control: Any) -> bytes:
 def send(devnet: Devnet, account: str, signers: list[PrivateKey], amount: int = 0, **terms: Any) -> Any:
     """The first answer that is not about the gateway's own state."""
     lead_ms = 1_000 * DELAY_S * terms.get("approved", False)
-    id = uuid.UUID(int=time.time_ns() // 10**6 + lead_ms << 80 | 7 << 76 | 2 << 62 | random.getrandbits(62))
     terms["signers"] = [public(key) for key in signers]
+    ending = random.getrandbits(14) << 48 | int(terms["signers"][0][:12], 16)
+    id = uuid.UUID(int=time.time_ns() // 10**6 + lead_ms << 80 | 7 << 76 | 2 << 62 | ending)
     encoded = b"\1" + leb128(terms["order"]) if "order" in terms else b"\0"
     encoded += bytes([terms.get("includes_fee", False)]) + key_list(terms["signers"])
     encoded += bytes([terms.get("approved", False)])

@@ -204,16 +204,25 @@ def entries(body, position, federation):
         if not entry:
             continue
         author, signature, body = entry[1:33], entry[33:97], entry[97 if entry[0] == 1 else 161 :]
-        tag = {0: "ledgerline/withdrawal/v1", 2: "ledgerline/withdrawal/v2"}.get(entry[0], "custody/statement/v1")
-        is_valid = verifies(author, tagged(tag, federation + author + body), signature)
-        if is_valid and (entry[0] == 1 or entry[97:161] == even_y(author) + even_y(signature[:32])):
-            fields = statement(Reader(body)) if entry[0] == 1 else {"kind": "request"}
+        tag = {0: "ledgerline/withdrawal/v1", 2: "ledgerline/withdrawal/v2", 3: "ledgerline/withdrawal/v3"}
+        first, *further = entry[0] == 3 and signers(Reader(body[32:])) or [author]
+        end = len(body) - 64 * len(further)
+        message = tagged(tag.get(entry[0], "custody/statement/v1"), federation + author + body[:end])
+        signatures = [signature, *(body[at : at + 64] for at in range(end, len(body), 64))]
+        is_valid = all(verifies(key, message, its) for key, its in zip([first, *further], signatures))
+        if is_valid and (entry[0] == 1 or entry[97:161] == even_y(first) + even_y(signature[:32])):
+            fields = statement(Reader(body)) if entry[0] == 1 else {"kind": "request", "message": message.hex()}
         else:
             fields = {"kind": "forged"}
         # No statement is read to its end, and a basis is as long as its kind says.
-        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint", "pause", "remoteness") else entry[-32:]
+        basis = entry[-16:] if fields["kind"] in ("report", "checkpoint", "pause", "pause_accounts", "remoteness") else entry[-32:]
         signed = {"author": author.hex(), "entry_signature": signature.hex(), "basis": basis, "size": len(entry)}
         yield SimpleNamespace(position=position, **signed, **fields)
+
+
+def signers(terms):
+    _order, _includes_fee = many(terms, Reader.leb128), terms.take(1)
+    return many(terms, lambda _: terms.take(32))
 
 
 def even_y(x):
@@ -258,6 +267,9 @@ def statement(reader):
             return {"kind": "pause", "seen": reader.leb128(), "pause": bool(reader.leb128())}
         case 12:
             return {"kind": "remoteness", "seen": reader.leb128(), "ceremony": reader.leb128(), "ms": many(reader, Reader.leb128)}
+        case 13:
+            seen, accounts = reader.leb128(), many(reader, lambda _: reader.take(32).hex())
+            return {"kind": "pause_accounts", "seen": seen, "accounts": accounts, "pause": bool(reader.leb128())}
     return {"kind": "other"}
 
 

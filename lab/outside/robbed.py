@@ -63,8 +63,9 @@ class Robbery:
             address, script = public(self.accomplice), bytes.fromhex("6a234c4c01" + public(self.accomplice))
         sent, account = now_ms(), public(self.own)
         # The change is dated early, so that only the delay holds it back.
-        id = uuid.UUID(int=int(sent) << 80 | 7 << 76 | 2 << 62 | self.rng.getrandbits(62))
         terms["signers"] = [public(key) for key in signers]
+        ending = self.rng.getrandbits(14) << 48 | int(terms["signers"][0][:12], 16)
+        id = uuid.UUID(int=int(sent) << 80 | 7 << 76 | self.rng.getrandbits(12) << 64 | 2 << 62 | ending)
         signed = bytes.fromhex(self.net.manifest["federation_id"] + account) + id.bytes + amount.to_bytes(8)
         message = tagged("ledgerline/withdrawal/v3", signed + MAX_FEE.to_bytes(8) + encode(terms) + script)
         first, *others = [key.sign_schnorr(message).hex() for key in signers]
@@ -78,6 +79,7 @@ class Robbery:
         answers = await asyncio.gather(*(until(role, lambda it=it: last_word(it)) for it in self.net.gateways))
         answers.sort(key=lambda it: it["status"] != "accepted")
         exchange = {"body": body, "script": script.hex(), "sent": sent, "received": now_ms(), "answers": answers}
+        exchange["message"] = message.hex()
         return self.net.record("asked", role=role, path=path, **exchange)
 
     async def get(self, path: str, test: Callable[[Any], object] = bool) -> Any:
@@ -134,10 +136,14 @@ class Robbery:
         await net.init([1_000_000] * 200, {public(self.own): BALANCE, public(self.accomplice): 1}, *words)
         net.load()
         await net.found()
-        genesis = {"federation": net.manifest["federation_id"], "founders": tomllib.loads(net.genesis.read_text())["committee"]}
+        charter = tomllib.loads(net.genesis.read_text())
+        genesis = {"federation": net.manifest["federation_id"], "founders": charter["committee"], "replicas": charter["replicas"]}
         terms = {"limit": LIMIT, "delay_s": DELAY_S, "fee": FEE, "balance": BALANCE}
         net.record("setup", profile="robbed", account=public(self.own), stolen=public(self.stolen), **genesis, **terms)
         await self.ask("policy", [self.own], control=self.policy(self.stolen, old, LIMIT))
+        # One vote pauses nobody.
+        files = "--config", net.folder / "s2/config.toml", "--passphrase-file", net.folder / "s2/passphrase"
+        await net.must("pause", *files, "--account", public(self.own))
         await net.must("devnet", "rotate", net.folder, "--members=s2-s5")
         stop = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
@@ -155,6 +161,8 @@ class Robbery:
         await self.get("withdrawals?limit=1000", lambda it: all(each["status"] == "settled" for each in it["items"]))
         await net.copy_submissions()
         await net.must("audit", "--genesis", net.genesis)
+        await net.must("log", "export", "--genesis", net.genesis, "--out", net.folder / "log.bin")
+        net.record("log", hex=(net.folder / "log.bin").read_bytes().hex())
         net.record("end", balance=(await self.get(f"accounts/{public(self.own)}"))["balance"])
 
 
@@ -203,6 +211,8 @@ def falsify(rows: Rows, clause: str) -> None:
             rows["end"][0]["balance"] += 1
         case "credit":
             rows["credit"][0]["amount"] += 1
+        case "logged":
+            find("change")["message"] = find("freeze")["message"]
 
 
 def report(rows: Rows, tamper: bool) -> bool:

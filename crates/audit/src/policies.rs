@@ -98,7 +98,7 @@ fn follow(
 ) -> Result<(), &'static str> {
     let (policy, signers) = (&guard.policy, request.signers());
     let has_waited = || guard.announced.iter().any(|it| it.request == *request && it.due <= now);
-    if !signers.iter().all(|key| policy.has(key)) || request.needs_approval() && !policy.is_quorum(signers) {
+    if !policy.has(signers) || request.needs_approval() && !policy.is_quorum(signers) {
         return Err("its signers may not do that");
     } else if request.needs_approval() && policy.delay_s > 0 && !has_waited() {
         return Err("it has not waited out the delay");

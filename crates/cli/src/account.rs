@@ -156,9 +156,9 @@ enum Command {
     /// Add an approver's signature to a saved request, and print what that asks for. It needs `--genesis`, and no gateway.
     Sign {
         request: PathBuf,
-        /// The approver's key file.
+        /// The approver's key file. Without it nothing is signed, so read the request that way first.
         #[arg(long, value_name = "FILE")]
-        key: PathBuf,
+        key: Option<PathBuf>,
     },
     /// Stop an account's payments until its next change of policy. Any one of its keys can.
     Freeze(Signer),
@@ -171,7 +171,9 @@ enum Command {
     },
     /// Use up order numbers that will never be paid. It takes a quorum and the delay.
     CloseOrders {
+        #[arg(value_parser = order_number())]
         first: u64,
+        #[arg(value_parser = order_number())]
         last: u64,
         #[command(flatten)]
         signing: Signing,
@@ -198,7 +200,7 @@ struct Signer {
 #[derive(clap::Args, Default)]
 struct Ordering {
     /// An order number, which the account can have accepted only once, ever.
-    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(..=i64::MAX as u64))]
+    #[arg(long, value_name = "NUMBER", value_parser = order_number())]
     order: Option<u64>,
     /// Take the price out of the amount, so that the account pays exactly that.
     #[arg(long)]
@@ -250,6 +252,11 @@ enum Until {
 fn patience(text: &str) -> Result<Duration, humantime::DurationError> {
     const THIRTY_YEARS: Duration = Duration::from_secs(30 * 365 * 86_400);
     Ok(humantime::parse_duration(text)?.min(THIRTY_YEARS))
+}
+
+/// A request's file is TOML, which has no larger numbers.
+fn order_number() -> RangedU64ValueParser {
+    clap::value_parser!(u64).range(..=i64::MAX as u64)
 }
 
 fn amount() -> RangedU64ValueParser {
@@ -378,8 +385,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             }
             Command::Show { account } => {
                 books::check_federation(&gateway, ours).await?;
-                let answer = depositor::balance(&gateway, &account.0).await?;
-                format.print_as(&answer, policies::Shown(&answer, gateway.status().await?.network))
+                let it = policies::safeguards(&gateway, &account.0).await?;
+                format.print_as(&it, policies::show(&it, gateway.status().await?.network))
             }
             Command::Policy { file, confirm_approvers, signing } => {
                 let policy = policies::read_policy(&file)?;
@@ -394,7 +401,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             }
             Command::Sign { request, key } => {
                 let genesis = &needed_trust()?.genesis;
-                let (signed, request) = policies::sign(&request, &passphrase.unlock(&key)?, genesis)?;
+                let key = key.map(|file| passphrase.unlock(&file)).transpose()?;
+                let (signed, request) = policies::sign(&request, key, genesis)?;
                 print_unsigned(&signed, policies::describe(&request, genesis.charter.network))
             }
             // It keeps no file, since an old freeze would answer that it is accepted long after it has ended.
@@ -404,8 +412,8 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 let order = Order { to, amount, max_fee: Some(amount), federation: ours, patience, mandate };
                 let request = order.sign(&gateway, &passphrase.unlock(&key)?, |_| {}).await?;
                 if let Err(error) = send(&request).await {
-                    let now = depositor::balance(&gateway, &request.account).await;
-                    now.ok().filter(|it| it.safeguards.frozen).ok_or(error)?;
+                    let now = policies::safeguards(&gateway, &request.account).await;
+                    now.ok().filter(|it| it.frozen).ok_or(error)?;
                 }
                 format
                     .print_as(&json!({"account": request.account, "frozen": true}), "The account is frozen.")

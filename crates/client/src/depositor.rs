@@ -95,9 +95,10 @@ impl Order {
     fn draft(&self, key: &AccountKey) -> Result<Request> {
         let mut mandate = self.mandate.clone();
         mandate.terms.control = self.to.control().cloned();
-        let ((account, terms), amount) = (mandate.for_key(key.0.public().into())?, self.amount);
-        let (id, script) =
-            (RequestId::new(Default::default(), [0; 10]), script_for(amount, self.to.script()));
+        let (signer, amount) = (key.0.public().into(), self.amount);
+        let (account, terms) = mandate.for_key(signer)?;
+        let id = RequestId::new(Default::default(), [0; 10]).kept_for(&signer);
+        let script = script_for(amount, self.to.script());
         let draft = Request { account, id, amount, max_fee: Some(Amount::ZERO), script, terms };
         Ok(draft.check_terms().map(|()| draft)?)
     }
@@ -615,18 +616,29 @@ pub async fn follow(
 
 /// An account's balance, if every gateway gives it. Nothing proves one.
 pub async fn balance(gateways: &Client, account: &Key) -> Result<Account> {
+    agreed_account(gateways, account, |it| (it.balance, it.available)).await
+}
+
+/// An account, once all gateways agree on what guards it and on its `funds`.
+pub(crate) async fn agreed_account<T: PartialEq>(
+    gateways: &Client,
+    account: &Key,
+    funds: impl Fn(&Account) -> T,
+) -> Result<Account> {
     let ask = async |gateway: &Client| Ok(gateway.account(account).await?);
-    let gist = |Account { account, balance, available, safeguards: it, .. }: &Account| {
+    let gist = |answer @ Account { account, safeguards: it, .. }: &Account| {
         let announced = Vec::from_iter(it.announced.iter().map(|it| it.request.clone()));
-        (*account, *balance, *available, it.policy.clone(), it.frozen, it.paused, announced)
+        (*account, funds(answer), it.policy.clone(), it.frozen, it.paused, announced)
     };
     let answers = until_unanimous(gateways, BALANCE_PATIENCE, ask, gist).await;
     let advice =
-        "the balance is not known until every gateway gives the same, so ask only those that you trust";
-    let mut answers = answers.context(advice)?;
-    // It grows with time, so honest gateways differ.
-    let outflow_room = answers.iter().filter_map(|it| it.outflow_room).min();
-    Ok(Account { outflow_room, ..answers.remove(0) })
+        "the account is not known until every gateway gives the same, so ask only those that you trust";
+    let answers = answers.context(advice)?;
+    // These grow with time, so honest gateways differ.
+    let mut least = answers[0].clone();
+    least.outflow_room = answers.iter().filter_map(|it| it.outflow_room).min();
+    least.safeguards.daily_limit_left = answers.iter().filter_map(|it| it.safeguards.daily_limit_left).min();
+    Ok(least)
 }
 
 /// A withdrawal in one line.

@@ -1,6 +1,6 @@
 //! An owner's side of a policy: its file, requests that several keys sign, and their announcement.
 
-use std::{fmt, path::Path, time::Duration};
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use federation::{
@@ -13,7 +13,7 @@ use service::files;
 
 use crate::{
     Client,
-    api::{Account, AccountName, Safeguards, SignedRequest},
+    api::{AccountName, Announced, Safeguards, SignedRequest},
     canvass::until_unanimous,
     depositor,
     words::{date, payee, sat, span},
@@ -98,10 +98,10 @@ impl Mandate {
     pub(crate) async fn date(&self, gateways: &Client, request: &Request) -> Result<RequestId> {
         let mut lead_ms = 0;
         if request.needs_approval() {
-            let policy = depositor::balance(gateways, &request.account).await?.safeguards.policy;
+            let policy = safeguards(gateways, &request.account).await?.policy;
             let policy = policy.unwrap_or_else(|| Policy::of_own_key(request.account));
             ensure!(
-                policy.is_quorum(request.signers()) && request.signers().iter().all(|key| policy.has(key)),
+                policy.is_quorum(request.signers()) && policy.has(request.signers()),
                 "this takes {} of the approvers {}: name them with `--approvers`",
                 policy.quorum,
                 names(&policy.approvers)
@@ -109,23 +109,26 @@ impl Mandate {
             lead_ms =
                 (Duration::from_secs(policy.delay_s).saturating_add(self.signing_time)).as_millis() as u64;
         }
-        Ok(RequestId::new(Timestamp(service::now_ms()) + lead_ms, rand::random()))
+        let id = RequestId::new(Timestamp(service::now_ms()) + lead_ms, rand::random());
+        Ok(if request.control().is_some() { id.kept_for(&request.signer()) } else { id })
     }
 }
 
-/// Adds this key's signature to a saved request, and gives that. It needs no gateway.
-pub fn sign(file: &Path, key: &AccountKey, genesis: &Genesis) -> Result<(SignedRequest, Request)> {
-    let (mut signed, ours) = (depositor::read_request(file)?, Key::from(key.0.public()));
+/// What guards an account, if every gateway says the same. They need not agree on a busy account's balance for that.
+pub async fn safeguards(gateways: &Client, account: &Key) -> Result<Safeguards> {
+    Ok(depositor::agreed_account(gateways, account, |_| ()).await?.safeguards)
+}
+
+/// Gives a saved request, after adding this key's signature to it. It needs no gateway.
+pub fn sign(file: &Path, key: Option<AccountKey>, genesis: &Genesis) -> Result<(SignedRequest, Request)> {
+    let mut signed = depositor::read_request(file)?;
     let request = signed.request(genesis.charter.network).context("the address is of another network")?;
     let message = request.message(&genesis.id);
     ensure!(request.signer().signed(&message, &signed.signature), "it is not signed for this federation");
-    ensure!(
-        request.signers().contains(&ours),
-        "its signers are {}, and this key is none",
-        names(request.signers())
-    );
-    if ours != request.signer() {
-        signed.cosignatures.insert(ours, key.0.sign(&message.0));
+    if let Some(key) = key {
+        let (ours, signers) = (Key::from(key.0.public()), request.signers());
+        ensure!(signers.contains(&ours), "its signers are {}, and this key is none", names(signers));
+        signed.cosignatures.extend((ours != request.signer()).then(|| (ours, key.0.sign(&message.0))));
         files::replace(file, toml::to_string(&signed)?.as_bytes(), files::Readers::Anyone)?;
     }
     Ok((signed, request))
@@ -190,30 +193,19 @@ fn describe_policy(Policy { spender, approvers, quorum, delay_s, daily_limit }: 
     )
 }
 
-/// An account with its safeguards, for people.
-pub struct Shown<'a>(pub &'a Account, pub bitcoin::Network);
-
-impl fmt::Display for Shown<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Safeguards { policy, daily_limit_left, frozen, announced, paused, used_orders, .. } =
-            &self.0.safeguards;
-        let payments = match (frozen, paused) {
-            (true, _) => "FROZEN until the next change of policy",
-            (_, true) => "PAUSED by the members",
-            _ => "allowed",
-        };
-        writeln!(f, "Balance\t{}\nPayments\t{payments}", sat(self.0.balance.to_sat()))?;
-        write!(
-            f,
-            "Policy\t{}",
-            policy.as_ref().map_or("none: its own key may do anything".into(), describe_policy)
-        )?;
-        daily_limit_left
-            .iter()
-            .try_for_each(|left| write!(f, "\nLeft of the limit\t{}", sat(left.to_sat())))?;
-        used_orders.iter().try_for_each(|it| write!(f, "\nUsed orders\t{} to {}", it.first, it.last))?;
-        announced.iter().try_for_each(|it| {
-            write!(f, "\nANNOUNCED for {}\t{}", date(it.due_time), describe(&it.request, self.1))
-        })
-    }
+/// An account's safeguards, for people. `network` is that of the addresses.
+pub fn show(it: &Safeguards, network: bitcoin::Network) -> String {
+    let payments = match (it.frozen, it.paused) {
+        (true, _) => "FROZEN until the next change of policy",
+        (_, true) => "PAUSED by the members",
+        _ => "allowed",
+    };
+    let policy = it.policy.as_ref().map_or("none: its own key may do anything".into(), describe_policy);
+    let mut lines = vec![format!("Payments\t{payments}"), format!("Policy\t{policy}")];
+    lines.extend(it.daily_limit_left.map(|left| format!("Left of the limit\t{}", sat(left.to_sat()))));
+    let used = |it: &Orders| format!("Used orders\t{} to {}, says one gateway", it.first, it.last);
+    let announced =
+        |it: &Announced| format!("ANNOUNCED\tfor {}. {}", date(it.due_time), describe(&it.request, network));
+    lines.extend(it.used_orders.iter().map(used).chain(it.announced.iter().map(announced)));
+    lines.join("\n")
 }

@@ -113,17 +113,19 @@ impl State {
         self.announcements(account).find(|it| it.request.id == id)
     }
 
-    /// Whether only present keys of its account sign this request, and its id is not announced for another. Any other is
-    /// skipped. To refuse it would let a stranger or a replaced key use up the owner's ids.
+    /// Whether only present keys of its account sign this request, and its id is neither kept for another of them nor
+    /// announced for other contents. Any other is skipped, since to refuse it would use up the owner's id.
     pub fn may_ask(&self, request: &Request) -> bool {
         let Some(Guard { policy, .. }) = self.guards.of(&request.account) else {
             return request.signers() == [request.account];
         };
-        request.signers().iter().all(|key| policy.has(key))
-            && self.announcement(&request.account, request.id).is_none_or(|it| it.request == *request)
+        let id = request.id;
+        policy.has(request.signers())
+            && (id.is_kept_for(&request.signer()) || !policy.keys().any(|key| id.is_kept_for(key)))
+            && self.announcement(&request.account, id).is_none_or(|it| it.request == *request)
     }
 
-    /// Whether this request would be a control or an announcement now. Those pass a pause, a halt and an overload.
+    /// Whether this request would be a control or an announcement now. Those pass a halt and an overload.
     pub fn would_guard(&self, request: &Request) -> bool {
         request.terms.is_some()
             && matches!(self.permit(request, self.now), Ok(Permit::Control(_) | Permit::Announcement))
@@ -147,11 +149,14 @@ impl State {
         } else if is_early {
             return Err(Deferral::FutureId.into());
         }
-        let permit = self.check_authority(request)?;
-        if matches!(permit, Permit::Payment) && self.is_account_paused(account) {
-            return Err(Deferral::AccountPaused.into());
+        // A pause keeps money where it is. So it holds a change that nobody could cancel, which may be a thief's.
+        let is_sudden = request.needs_approval() && delay_ms == 0;
+        match self.check_authority(request)? {
+            Permit::Control(fee) if !is_sudden => Ok(Permit::Control(fee)),
+            _ if self.is_account_paused(account) => Err(Deferral::AccountPaused.into()),
+            Permit::Control(_) if self.is_paused() => Err(Deferral::Paused.into()),
+            permit => Ok(permit),
         }
-        Ok(permit)
     }
 
     fn check_announcement(&self, request: &Request, due: Timestamp) -> Result<(), Rejection> {
@@ -244,8 +249,10 @@ impl State {
                 let guard = self.guards.change(account);
                 let drawn = (guard.drawn(now).min(policy.daily_limit), now);
                 let new = Guard { policy: policy.clone(), frozen: false, drawn, announced: Vec::new() };
-                let Policy { spender, approvers, .. } = std::mem::replace(guard, new).policy;
-                approvers.iter().chain([&spender]).for_each(|key| self.accounts.forget_refusals(key));
+                std::mem::replace(guard, new)
+                    .policy
+                    .keys()
+                    .for_each(|key| self.accounts.forget_refusals(key));
             }
             Control::Freeze => {
                 self.guards.change(account).frozen = true;

@@ -11,6 +11,8 @@ use crate::{Digest, Key, Params, Timestamp, settlement::Memo, terms::Terms};
 
 /// No address has a longer script.
 const MAX_SCRIPT_LEN: usize = 42;
+/// An id that ends with this many of a key's first bytes is [that key's](RequestId::kept_for).
+const KEY_BYTES_IN_ID: usize = 6;
 /// The first byte of a request's entry.
 pub(crate) const FLAT: u8 = 0;
 pub(crate) const WITH_MAX_FEE: u8 = 2;
@@ -31,6 +33,17 @@ impl RequestId {
     /// The id with this time and these random bytes.
     pub fn new(time: Timestamp, random: [u8; 10]) -> Self {
         Self(uuid::Builder::from_unix_timestamp_millis(time.0, &random).into_uuid())
+    }
+
+    /// This id, ending as `key` begins. No other key of the same policy can use it.
+    pub fn kept_for(self, key: &Key) -> Self {
+        let mut bytes = *self.as_bytes();
+        bytes[16 - KEY_BYTES_IN_ID..].copy_from_slice(&key.0[..KEY_BYTES_IN_ID]);
+        Self(Uuid::from_bytes(bytes))
+    }
+
+    pub(crate) fn is_kept_for(&self, key: &Key) -> bool {
+        self.kept_for(key) == *self
     }
 
     /// The id as it is signed.
@@ -164,7 +177,9 @@ impl Request {
     /// The request as it is signed, and as it stands in a log entry after the hints.
     pub(crate) fn body(&self) -> Vec<u8> {
         let bytes = |amount: Amount| amount.to_sat().to_be_bytes();
-        let (amount, max_fee) = (bytes(self.amount), self.max_fee.map(bytes));
+        // Terms never stand in the place of a bound, or a gateway could pass another request's proof off as theirs.
+        let max_fee = self.max_fee.or(self.terms.as_ref().map(|_| Amount::ZERO));
+        let (amount, max_fee) = (bytes(self.amount), max_fee.map(bytes));
         let terms = self.terms.as_ref().map(crate::encode).unwrap_or_default();
         [self.id.as_bytes(), &amount[..], max_fee.as_slice().as_flattened(), &terms, self.script.as_bytes()]
             .concat()

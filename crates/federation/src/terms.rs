@@ -81,6 +81,8 @@ pub enum BadTerms {
     Signers,
     #[error("a `control` has no amount, recipient, `order`, `includes_fee` or `approved`")]
     Mixed,
+    #[error("a `control`'s id ends with the first 6 bytes of its first signer")]
+    Id,
     #[error("no price can come out of an amount of 0")]
     NoAmount,
     #[error("the first order number is above the last")]
@@ -128,9 +130,14 @@ impl Policy {
         require(*daily_limit <= Amount::MAX_MONEY, BadTerms::Limit)
     }
 
-    /// Whether this is its spender or an approver.
-    pub fn has(&self, key: &Key) -> bool {
-        self.spender == *key || self.approvers.contains(key)
+    /// Its spender and its approvers.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        [&self.spender].into_iter().chain(&self.approvers)
+    }
+
+    /// Whether all of these are its keys.
+    pub fn has(&self, signers: &[Key]) -> bool {
+        signers.iter().all(|signer| self.keys().any(|key| key == signer))
     }
 
     /// Whether these different keys include a quorum.
@@ -159,6 +166,8 @@ impl Request {
         match &terms.control {
             None => require(!terms.includes_fee || self.amount > Amount::ZERO, BadTerms::NoAmount),
             Some(_) if pays || self.amount > Amount::ZERO => Err(BadTerms::Mixed),
+            // Else a thief who sees a freeze on its way could use up its id first, again and again.
+            Some(_) if !self.id.is_kept_for(&self.signer()) => Err(BadTerms::Id),
             Some(Control::Policy(policy)) => policy.check(),
             Some(Control::CloseOrders(Orders { first, last })) => require(first <= last, BadTerms::Orders),
             Some(_) => Ok(()),

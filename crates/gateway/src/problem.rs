@@ -25,7 +25,9 @@ pub(crate) enum Fault {
     BadSignature,
     #[error("nothing has ever been credited to this account")]
     UnknownAccount,
-    #[error("a signer is no key of the account's present policy, or the id is announced for other contents")]
+    #[error(
+        "a signer is no key of the account's present policy, or the id is another key's or another request's"
+    )]
     UnknownKey,
     #[error("there is no such {0}")]
     NotFound(&'static str),

@@ -2,13 +2,16 @@
 
 use std::{fs, path::PathBuf, sync::LazyLock};
 
-use federation::{Params, Statement};
+use federation::{
+    Params, Request, Statement,
+    terms::{Control, Orders, Policy, Terms},
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::runtime::{Builder, Runtime};
 
-use crate::world::{BTC, World};
+use crate::world::{BTC, World, sats};
 
 pub static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
@@ -44,6 +47,25 @@ pub static STAGES: LazyLock<Vec<World>> = LazyLock::new(|| {
     keep(&mut world);
     stages
 });
+
+/// A payment with terms, and each control, for the first stage.
+pub fn with_terms() -> Vec<Request> {
+    let request = Request { max_fee: Some(sats(9_000)), ..STAGES[0].clone().request(50_000) };
+    let policy = Policy { delay_s: 2, daily_limit: sats(80_000), ..Policy::of_own_key(request.account) };
+    let orders = Orders { first: 3, last: 300 };
+    let controls =
+        [Control::Policy(policy), Control::Freeze, Control::Cancel(request.id), Control::CloseOrders(orders)];
+    let controls = controls.map(|control| Request {
+        id: request.id.kept_for(&request.account),
+        amount: sats(0),
+        script: Default::default(),
+        terms: Some(Terms { control: Some(control), ..Terms::default() }.into()),
+        ..request.clone()
+    });
+    let terms =
+        Terms { order: Some(7), includes_fee: true, signers: vec![request.account], ..Terms::default() };
+    controls.into_iter().chain([Request { terms: Some(terms.into()), ..request }]).collect()
+}
 
 /// Short enough that one input can hold several handovers.
 pub fn params() -> Params {

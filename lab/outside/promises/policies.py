@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+import bulletin
 import proof
 from bitcoin import tagged, transaction
 
@@ -21,6 +22,7 @@ CLAUSES = {
     "paid": "the ledger has each accepted withdrawal once, with its price taken out if so signed, and no other",
     "balance": "the balance is what the deposits and the accepted requests leave",
     "credit": "each deposit has a proof of its account and amount",
+    "logged": "the certified log has each accepted request at its position, signed by all its signers, and a member's vote",
 }
 DAY_MS = 86_400_000
 
@@ -72,6 +74,15 @@ def check(rows: dict[str, list[Any]]) -> Iterator[tuple[str, bool, object]]:
     for row in (row for row in requests if row["path"] == "withdrawals"):
         due = [cost(row) - row["answers"][0]["fee"]] if row["body"]["id"] in at else []
         yield "paid", outputs[row["script"]] == due, row
+
+    replicas = tuple(bytes.fromhex(it["key"]) for it in setup["replicas"])
+    _, log = bulletin.read_export(rows["log"][0]["hex"], bytes.fromhex(setup["federation"]), replicas)
+    entries = [entry for block in log.values() for entry in block.entries]
+    yield "logged", all(block.sound for block in log.values()) and all(it.kind != "forged" for it in entries), "the log"
+    votes = [(it.accounts, it.pause) for it in entries if it.kind == "pause_accounts"]
+    yield "logged", ([setup["account"]], True) in votes, votes
+    for row in accepted:
+        yield "logged", any(getattr(it, "message", None) == row["message"] for it in log[at[row["body"]["id"]]].entries), row
 
     deposited = sum(row["amount"] for row in rows["credit"])
     yield "balance", end["balance"] == setup["balance"] + deposited - sum(map(cost, accepted)) - setup["fee"], end

@@ -289,21 +289,12 @@ impl Client {
 
     /// A proof of the deposit address, or of this request's fate. The caller must check it.
     pub async fn proof(&self, request: Option<&SignedRequest>) -> Result<EncodedProof, Error> {
-        self.proof_since(ProofQuery::default(), request.map(|it| (it.account, it.id))).await
-    }
-
-    /// The same, for a client that knows a later committee than the founders.
-    pub async fn proof_since(
-        &self,
-        query: ProofQuery,
-        request: Option<(Key, RequestId)>,
-    ) -> Result<EncodedProof, Error> {
-        self.proof_of(&request.map(|(account, id)| format!("/{account}/{id}")).unwrap_or_default(), query)
-            .await
+        let subject = request.map(|it| format!("/{}/{}", it.account, it.id));
+        self.proof_of(&subject.unwrap_or_default(), ProofQuery::default()).await
     }
 
     /// The proof whose path goes on with `subject`.
-    pub(crate) async fn proof_of(&self, subject: &str, query: ProofQuery) -> Result<EncodedProof, Error> {
+    pub async fn proof_of(&self, subject: &str, query: ProofQuery) -> Result<EncodedProof, Error> {
         let path = format!("proof{subject}");
         let is_rejected = |error: &Error| error.problem().is_some_and(|problem| problem.status == 400);
         match self.get(path.clone(), &query).await {

@@ -190,3 +190,23 @@ async fn a_gateway_in_trouble_is_called_about_one_window_of_requests_and_holds_u
 async fn requests_that_wait_for_coins_hold_up_no_others() {
     reaching_a_gateway_that_says("coins_in_flight", 2 * deliver::WINDOW).await;
 }
+
+/// Bug 947.
+#[tokio::test]
+async fn gateways_that_differ_about_a_balance_still_give_the_policy_unless_one_hides_a_freeze() {
+    let account = request().account;
+    let gateway = async |balance: u64, frozen: bool| {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let answer = serde_json::json!({
+            "position": 1, "account": account, "balance": balance, "available": balance, "frozen": frozen,
+        });
+        let router = Router::new().fallback(any(async move || Json(answer)));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        url
+    };
+    let ask = async |urls: [String; 2]| crate::policies::safeguards(&Client::new(urls), &account).await;
+    assert!(ask([gateway(1, true).await, gateway(2, true).await]).await.unwrap().frozen);
+    let hidden = ask([gateway(1, false).await, gateway(1, true).await]).await;
+    assert!(format!("{:#}", hidden.unwrap_err()).contains("contradict"));
+}

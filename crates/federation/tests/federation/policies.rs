@@ -70,7 +70,10 @@ impl Account {
         let request = Request { max_fee: Some(sats(BTC)), terms: Some(terms.into()), ..request };
         let waits = request.needs_approval() && self.world.state.guards().of(&request.account).is_some();
         let id = RequestId::new(self.world.now + u64::from(waits) * DELAY_MS, self.world.rng.r#gen());
-        Request { id, ..request }
+        Request {
+            id: if request.control().is_some() { id.kept_for(&request.signer()) } else { id },
+            ..request
+        }
     }
 
     fn pay(&mut self, signers: &[usize], amount: u64, terms: Terms) -> Request {
@@ -266,6 +269,62 @@ fn a_freeze_and_a_change_pass_a_pause_and_the_account_goes_on_with_its_new_spend
     assert_eq!([SPENDER, FRESH].map(|key| it.pays(&[key], 5_000, routine())), [Skipped, Accepted]);
 }
 
+/// Bug 945.
+#[test]
+fn a_thief_who_sees_a_control_on_its_way_cannot_use_up_its_id() {
+    let mut it = Account::guarded();
+    let payment = it.pay(QUORUM, 500_000, approved());
+    assert_eq!(it.ask(&payment), Announced);
+    let change = it.control(QUORUM, Control::Policy(it.policy(FRESH)));
+    let change = Request { id: RequestId::new(it.world.now, [0; 10]).kept_for(&change.signer()), ..change };
+    let (cancel, freeze) =
+        (it.control(&[THIRD], Control::Cancel(payment.id)), it.control(&[THIRD], Control::Freeze));
+    for (control, verdict) in [(cancel, Accepted), (freeze, Accepted), (change, Announced)] {
+        let squatter = Request { id: control.id, ..it.pay(&[SPENDER], 1, routine()) };
+        assert_eq!([it.ask(&squatter), it.ask(&control)], [Skipped, verdict]);
+    }
+    let exposed =
+        Request { id: RequestId::new(it.world.now, [0; 10]), ..it.control(&[THIRD], Control::Freeze) };
+    assert_eq!(exposed.check_terms(), Err(BadTerms::Id));
+}
+
+/// Bug 946.
+#[test]
+fn a_pause_holds_a_change_that_nobody_could_cancel_and_lets_a_freeze_pass() {
+    let mut it = Account::plain(World::small());
+    let (account, his) = (it.key(OWN), it.control(&[OWN], Control::Policy(it.policy(FRESH))));
+    it.world.vote_to_pause([0, 1], true);
+    assert_eq!(it.ask(&his), Deferred(Deferral::Paused));
+    it.vote(&[0, 1], &[account], true);
+    it.world.vote_to_pause([0, 1], false);
+    assert_eq!(it.ask(&his), Deferred(Deferral::AccountPaused));
+    assert_eq!(it.controls(&[OWN], Control::Freeze), Accepted);
+    assert_eq!(it.ask(&his), Deferred(Deferral::AccountPaused));
+    it.vote(&[0], &[account], false);
+    assert_eq!([it.pays(&[OWN], 5_000, routine()), it.ask(&his)], [Refused(Refusal::Frozen), Accepted]);
+}
+
+#[test]
+fn an_announcement_a_cancellation_a_freeze_and_a_change_pass_a_halt() {
+    let mut it = Account::guarded();
+    it.world.advance(10);
+    let depth = it.world.tip().0 - it.world.state.settled_height().0 + 1;
+    it.world.reorganise(depth as usize);
+    it.world.advance(20);
+    assert_eq!(it.pays(&[SPENDER], 5_000, routine()), Deferred(Deferral::Halted));
+    let payment = it.pay(QUORUM, 500_000, approved());
+    assert_eq!(it.ask(&payment), Announced);
+    assert_eq!(it.controls(&[THIRD], Control::Cancel(payment.id)), Accepted);
+    assert_eq!(it.controls(&[THIRD], Control::Freeze), Accepted);
+    let change = it.control(QUORUM, Control::Policy(it.policy(FRESH)));
+    assert_eq!(it.ask(&change), Announced);
+    it.world.wait(DELAY_MS);
+    assert_eq!(
+        [it.ask(&change), it.pays(&[FRESH], 5_000, routine())],
+        [Accepted, Deferred(Deferral::Halted)]
+    );
+}
+
 #[test]
 fn no_signature_can_be_left_out_or_swapped_and_no_term_is_padded() {
     let mut it = Account::guarded();
@@ -310,6 +369,21 @@ fn terms_are_signed_as_documented_and_a_request_without_them_is_stored_as_before
         assert_eq!(postcard::to_stdvec(&plain).unwrap(), stored);
         assert_eq!(postcard::from_bytes::<Request>(&stored).unwrap(), plain);
     }
+}
+
+/// Bug 948.
+#[test]
+fn a_bound_that_spells_other_terms_gives_no_second_request_the_same_message() {
+    let mut it = Account::plain(World::small());
+    let bound = 0x0103_0505_u64;
+    let real = Request { max_fee: Some(sats(bound)), ..it.control(&[OWN], Control::Freeze) };
+    let signed =
+        [&bound.to_be_bytes()[..], &postcard::to_stdvec(real.terms.as_ref().unwrap()).unwrap()].concat();
+    let (terms, script) = postcard::take_from_bytes(&signed).unwrap();
+    let forged =
+        Request { max_fee: None, terms: Some(terms), script: script.to_vec().into(), ..real.clone() };
+    assert_eq!(forged.control(), Some(&Control::CloseOrders(Orders { first: 5, last: 5 })));
+    assert_ne!(forged.message(it.world.state.id()), real.message(it.world.state.id()));
 }
 
 #[test]
@@ -357,7 +431,7 @@ fn an_order_is_accepted_once_long_after_its_request_is_forgotten_and_a_refusal_d
     assert_eq!(it.pays(&[SPENDER], 10 * BTC, order(7)), Refused(Refusal::OrderUsed));
 
     let late = Request {
-        id: RequestId::new(it.world.now, [0; 10]),
+        id: RequestId::new(it.world.now, [0; 10]).kept_for(&it.key(QUORUM[0])),
         ..it.control(QUORUM, Control::CloseOrders(Orders { first: 7, last: 9 }))
     };
     assert_eq!(it.ask(&late), Refused(Refusal::OrderUsed));

@@ -179,7 +179,10 @@ async fn no_gateway_changes_a_numbered_address_even_once_all_who_saw_it_opened_h
     let owners_own = bank.gateways[0].address(AddressNumber(1)).await?;
     let is_vouched_for = async || {
         let opening = bank.gateways[0].address(AddressNumber(2)).await.ok()??.request?;
-        bank.gateways[0].proof_since(Default::default(), Some((opening.account, opening.id))).await.ok()
+        bank.gateways[0]
+            .proof_of(&format!("/{}/{}", opening.account, opening.id), Default::default())
+            .await
+            .ok()
     };
     eventually("the proof of the thief's opening", is_vouched_for).await?;
     for lie in [json!({"account": owner.0}), json!(owners_own)] {

@@ -68,7 +68,7 @@ impl Bridge {
         let keys = signers.iter().map(|it| self.key(*it)).collect();
         let request = Request {
             account: self.key(OWN),
-            id: id_at(service::now_ms() + lead_ms),
+            id: id_at(service::now_ms() + lead_ms).kept_for(&self.key(signers[0])),
             amount: Amount::from_sat(sats),
             max_fee: Some(Amount::from_sat(10_000)),
             script: to.script(),
@@ -119,7 +119,13 @@ async fn a_thief_gets_the_limit_and_the_owner_goes_on_with_another_key_during_a_
     let half_signed = SignedRequest { cosignatures: Default::default(), ..large.clone() };
     assert_eq!(verdict(&bank.ask(0, &half_signed).await), "400 bad_signature");
     assert!(client::policies::announce(&bank.gateways[0], &large, PATIENCE).await?.is_some());
-    assert_eq!(it.ask(&[4], &Nobody(Control::Freeze), 0).await, "200");
+    let freeze = it.sign(&[4], &Nobody(Control::Freeze), 0, Terms::default());
+    let theft = it.sign(&[STOLEN], &somebody(), 600, Terms::default());
+    let squatter =
+        Request { id: freeze.id, ..theft.request(bitcoin::Network::Regtest).expect("it is sound") };
+    let squatter = SignedRequest::signed_by(&it.keys[STOLEN], &it.trust.genesis.id, squatter, theft.address);
+    assert_eq!(verdict(&bank.ask(0, &squatter).await), "400 unknown_key");
+    assert_eq!(verdict(&bank.ask(0, &freeze).await), "200");
     assert_eq!(it.ask(&[STOLEN], &somebody(), 600).await, "422 frozen");
     it.deposit(70_000).await?;
     assert!(bank.gateways[1].account(&account).await?.safeguards.frozen);

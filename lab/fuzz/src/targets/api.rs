@@ -1,13 +1,13 @@
 //! What a gateway parses: a withdrawal's body and address, path segments, queries and cursors.
 
-use bitcoin::{Address, Network, address::NetworkUnchecked};
+use bitcoin::{Address, Network};
 use client::api::{
     AddressQuery, Date, DepositQuery, SearchQuery, SignedRequest, StatementQuery, WithdrawalQuery,
 };
-use federation::{Entry, Key, Request, RequestId};
+use federation::{Entry, Key, RequestId};
 
 use crate::{
-    fixtures::{STAGES, tagged},
+    fixtures::{STAGES, tagged, with_terms},
     world::{recipient, sats},
 };
 
@@ -23,6 +23,11 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let others = others.map(|script| Address::from_script(&script, Network::Regtest).unwrap().to_string());
     let requests =
         others.map(|address| SignedRequest { address, ..request() }).into_iter().chain([request()]);
+    let termed = with_terms().into_iter().map(|it| {
+        let address = if it.control().is_some() { String::new() } else { request().address };
+        SignedRequest::signed_by(&STAGES[0].depositor, STAGES[0].state.id(), it, address)
+    });
+    let requests = requests.chain(termed);
     let texts = [
         account.to_string(),
         id.to_string(),
@@ -53,14 +58,11 @@ pub fn run(input: &[u8]) {
 
 /// Whatever a gateway would pass on must come out of the log unchanged, and only the one that was signed may.
 fn withdraw(body: &[u8]) -> Option<()> {
-    let SignedRequest { account, id, address, amount, max_fee, signature, .. } =
-        serde_json::from_slice(body).ok()?;
-    let address =
-        address.parse::<Address<NetworkUnchecked>>().ok()?.require_network(Network::Regtest).ok()?;
-    let asked = Request { account, id, amount, max_fee, script: address.script_pubkey(), terms: None };
-    let entry = Entry::open(&asked.seal(&signature), STAGES[0].state.id()).ok()?;
+    let given: SignedRequest = serde_json::from_slice(body).ok()?;
+    let asked = given.request(Network::Regtest).filter(|it| it.check_terms().is_ok())?;
+    let entry =
+        Entry::open(&asked.seal_with(&given.signature, &given.further()), STAGES[0].state.id()).ok()?;
     assert_eq!(*entry.body(), federation::Body::Request(asked.clone()));
-    let signed = request();
-    assert_eq!((account, id, amount, asked.script), (signed.account, signed.id, signed.amount, recipient()));
+    assert!(Some(&asked) == request().request(Network::Regtest).as_ref() || with_terms().contains(&asked));
     None
 }

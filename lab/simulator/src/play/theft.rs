@@ -58,7 +58,11 @@ impl World {
             },
         };
         let mut request = self.draft(theft, &signers, terms);
-        request.id = known.filter(|_| self.rng.gen_ratio(1, 3)).unwrap_or(request.id);
+        // It also sees what the owner has just sent.
+        let seen = theft.owners.last().map(|it| it.0.id).filter(|_| self.rng.r#gen()).or(known);
+        if request.control().is_none() && self.rng.r#gen() {
+            request.id = seen.unwrap_or(request.id);
+        }
         if request.control().is_none() && self.rng.r#gen() {
             request.script = ScriptBuf::new_p2wpkh(&WPubkeyHash::from_byte_array(self.rng.r#gen()));
         }
@@ -116,7 +120,8 @@ impl World {
             terms: Some(terms.into()),
         };
         let waits = request.needs_approval() && signers != [OWN];
-        Request { id: RequestId::new(now + u64::from(waits) * DELAY_S * 1_000, random), ..request }
+        let id = RequestId::new(now + u64::from(waits) * DELAY_S * 1_000, random);
+        Request { id: id.kept_for(&request.signer()), ..request }
     }
 
     pub fn judge_theft(&mut self) {
@@ -132,6 +137,10 @@ impl World {
         for block in &self.log.branches[0].blocks[1..] {
             let now = block.state.now();
             for event in &block.record.events {
+                let is_owners = |id| theft.owners.iter().any(|(it, _)| it.id == id);
+                if event.decided().is_some_and(|it| is_thiefs(it) && is_owners(it.id)) {
+                    found.push("the thief has used up the owner's id");
+                }
                 match event {
                     Event::Announced { request, .. } if is_thiefs(request) => {
                         found.push("the thief has announced")

@@ -163,7 +163,7 @@ pub async fn run(binary: &Path, options: &Options, plan: &Plan, say: &dyn Fn(Str
 async fn prove(devnet: &Devnet, known: &Incumbent, state: &State) -> Result<(Incumbent, f64)> {
     let (gateway, active) = (devnet.gateway(0), state.active().context("no key is active")?);
     let look = async || {
-        let answer = gateway.proof_since(ProofQuery { since: Some(known.term.ceremony) }, None).await;
+        let answer = gateway.proof_of("", ProofQuery { since: Some(known.term.ceremony) }).await;
         let Ok(bytes) = answer.map(|answer| answer.proof) else { return Ok(None) };
         let proven = Proof::from_bytes(&bytes)?.incumbent(Root::at(state.id(), known))?;
         Ok((proven.term.ceremony == active.ceremony).then(|| (proven, bytes.len() as f64 / 1e3)))
