@@ -15,7 +15,7 @@ GB = 10**9
 NEEDED_GB, MEMORY_FOLDER_GB = 20, 24
 # A machine with fewer processors runs one step at a time, and gives each longer.
 LARGE = 32
-AT_ONCE = {"compute": 3, "disk": 2}
+AT_ONCE = {"compute": 6, "disk": 2}
 NOT_TESTED = 77
 NOISE = re.compile(r" +(Compiling|Checking|Download|Blocking)")
 
@@ -41,7 +41,7 @@ def read_plan() -> list[Step]:
     lines = [words for line in Path(".ci/plan").read_text().splitlines() if (words := line.partition("#")[0].split())]
     builds = [name for kind, name, *_ in lines if kind == "build"]
     return [
-        Step(kind, name, rest, 0) if kind in ("build", "compute") else Step(kind, name, builds, int(rest[0]))
+        Step(kind, name, rest, 0) if kind in ("build", "compute") else Step(kind, name, builds + rest[1:], int(rest[0]))
         for kind, name, *rest in lines
     ]
 
