@@ -40,6 +40,7 @@ pub struct Cue {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Turns {
     /// Those of the payouts that are not known to be relayed, each with the ceremony whose members it means.
+    #[serde(deserialize_with = "crate::decode_map")]
     cues: OrdMap<PlanNumber, (CeremonyId, Cue)>,
     /// The round trip that the newest payout needs, if it finds no queue.
     trip_ms: u64,
