@@ -6,6 +6,6 @@
 
 **Fix.** At the node's estimate, a drain's first payment also takes the coins of waiting transactions, and goes without them if the node refuses that. The estimate outbids no child that is about to be mined. The test is unchanged.
 
-**Left.** A node does not tell which transaction spends a coin, so this is all or nothing. Such coins still wait for lower fees if the wallet has no other coin, if the payment's whole fee is below the split's, or if a sound child waits beside it. Nothing is lost, and the command names the amount.
+**Left.** A node does not tell which transaction spends a coin, so this is all or nothing. Such coins still wait for lower fees if the payment's whole fee is below the split's, or if a sound child waits beside it. Nothing is lost, and the command names the amount.
 
-**Test.** `a_drain_takes_coins_back_from_a_transaction_that_fees_have_overtaken`.
+**Test.** `a_drain_takes_coins_back_from_a_transaction_that_fees_have_overtaken`, and `a_drain_takes_overtaken_coins_back_from_a_wallet_that_has_no_other`.

@@ -3,10 +3,13 @@
 //! One rule keeps the sponsor out of its own way: **an eviction pays all that Bitcoin asks, and where size makes that dear,
 //! the smallest transaction makes it.** What is our own is evicted at any such price, and a stranger's up to [`ceiling`].
 
-use bitcoin::Amount;
+use std::collections::BTreeMap;
+
+use bitcoin::{Amount, Txid};
 use chain::MempoolEntry;
 use federation::{
     FeeRate, Height, Purpose, State,
+    settlement::MAX_BLOCKS_TO_MINE,
     transaction::{DUST, MAX_CHILD_VBYTES, MAX_VBYTES},
 };
 
@@ -41,8 +44,38 @@ pub(crate) struct Market {
     pub bid: FeeRate,
     /// What reshapes must leave in the wallet: the most that one payout can cost.
     pub kept_for_payouts: Amount,
+    max_rate: FeeRate,
     tip: Height,
     patience_blocks: u64,
+}
+
+/// What each waiting payout or sweep pays, and since which block the estimate has called that enough.
+#[derive(Debug, Default)]
+pub(crate) struct Waits(BTreeMap<Txid, (FeeRate, Height)>);
+
+impl Waits {
+    /// Where blocks keep passing over an overdue one, the estimate is wrong. Its rate then doubles until they take it.
+    pub fn mark_passed_over(&mut self, needs: &mut [Need], market: &Market) {
+        let before = std::mem::take(&mut self.0);
+        for need in needs {
+            let planned = &need.flight.planned;
+            let packages =
+                need.children.iter().map(|(_, it)| FeeRate::paid(it.fees.ancestor, it.ancestor_vsize));
+            let paid = packages.fold(FeeRate::paid(planned.fee, planned.vbytes), FeeRate::max);
+            let since = match before.get(&planned.txid) {
+                _ if !need.is_pooled || !market.is_met_by(need) => market.tip,
+                Some((rate, since)) if *rate == paid => *since,
+                None if need.children.is_empty() => planned.planned_tip,
+                _ => market.tip,
+            };
+            self.0.insert(planned.txid, (paid, since));
+            let is_passed_over = (need.is_urgent || planned.purpose == Purpose::Sweep)
+                && market.tip.since(planned.planned_tip) >= market.patience_blocks
+                && market.tip.since(since) >= MAX_BLOCKS_TO_MINE;
+            let doubled = (paid + paid).max(market.bid).min(market.max_rate);
+            need.own_bid = (is_passed_over && doubled > paid).then_some(doubled);
+        }
+    }
 }
 
 impl Market {
@@ -52,6 +85,7 @@ impl Market {
             enough: state.market_fee_rate().min(bid),
             bid,
             kept_for_payouts: cap(state.params().max_fee_rate, MAX_VBYTES),
+            max_rate: state.params().max_fee_rate,
             tip: state.tip(),
             patience_blocks: state.params().fee_patience_blocks,
         }
@@ -68,14 +102,13 @@ impl Market {
         fee >= self.enough.of(vbytes)
     }
 
-    /// Whether it pays enough, alone or with anyone's child. Where blocks keep passing over a sweep, the estimate is wrong,
-    /// and it must pay what payouts do.
+    /// Whether it pays enough, alone or with anyone's child.
     pub fn is_met_by(&self, need: &Need) -> bool {
         let planned = &need.flight.planned;
-        let is_passed_over =
-            planned.purpose == Purpose::Sweep && self.tip.since(planned.planned_tip) >= self.patience_blocks;
-        planned.fee >= if is_passed_over { self.bid } else { self.enough }.of(planned.vbytes)
-            || need.children.iter().any(|(_, child)| self.is_met(child.fees.ancestor, child.ancestor_vsize))
+        let mut packages = need.children.iter().map(|(_, child)| (child.fees.ancestor, child.ancestor_vsize));
+        need.own_bid.is_none()
+            && (self.is_met(planned.fee, planned.vbytes)
+                || packages.any(|(fee, size)| self.is_met(fee, size)))
     }
 
     /// The bids for a transaction that pays too little, to be tried in this order. There is none yet if evicting a stranger's
@@ -83,7 +116,7 @@ impl Market {
     pub fn bids_for(&self, need: &Need, own_child: Option<&MempoolEntry>) -> Vec<Bid> {
         let planned = &need.flight.planned;
         let bid = |rival| Bid {
-            rate: self.bid,
+            rate: need.own_bid.unwrap_or(self.bid),
             anchor: need.anchor,
             parent_fee: planned.fee,
             parent_vbytes: planned.vbytes,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bitcoin::{OutPoint, Script, Txid};
 use chain::{Error, MempoolEntry};
-use federation::{Height, Planned, State, coin::Coin, vault::Flight};
+use federation::{FeeRate, Height, Planned, State, coin::Coin, vault::Flight};
 
 use crate::{Node, key::Anchor, purse::Purse};
 
@@ -17,6 +17,8 @@ pub(crate) struct Need<'a> {
     pub is_pooled: bool,
     /// More than one only after a reorganisation.
     pub children: Vec<(Txid, MempoolEntry)>,
+    /// What to offer in place of the market's bid, since blocks have passed over what that calls enough.
+    pub own_bid: Option<FeeRate>,
 }
 
 /// The needs, the most pressing first.
@@ -103,6 +105,7 @@ fn look_up<'a>(
             is_urgent,
             is_pooled: entry.is_some(),
             children,
+            own_bid: None,
         })
     };
     Ok(flights.into_iter().zip(entries).filter_map(need).collect())

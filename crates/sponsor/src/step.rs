@@ -11,7 +11,7 @@ use federation::{FeeRate, Height, State, coin::Coin, transaction::MAX_VBYTES};
 
 use crate::{
     HotKey, Node, Wallet,
-    bid::{Bid, Market, Rival},
+    bid::{Bid, Market, Rival, Waits},
     key::total,
     needs::{self, Need},
     purse::{MAX_CHILD_COINS, Purse},
@@ -44,6 +44,7 @@ pub struct Sponsor {
     announced: Option<(u32, BlockHash)>,
     /// The block since which children have lacked coins.
     short_since: Option<u32>,
+    waits: Waits,
 }
 
 /// What a step found and did.
@@ -132,6 +133,7 @@ impl Sponsor {
             last_upkeep: None,
             announced: None,
             short_since: None,
+            waits: Waits::default(),
         }
     }
 
@@ -182,6 +184,7 @@ impl Sponsor {
             Guide::OwnNode(rate) => (Market::seen(state, tip, rate), needs::passed_over(state, tip, node)?),
         };
         needs::anchor_at_own_spends(&mut needs, self.key.script(), node)?;
+        self.waits.mark_passed_over(&mut needs, &market);
         let max_vbytes = MAX_VBYTES.min(state.params().block_vbytes / 2);
         let limits = Limits { rate: market.bid, max_vbytes };
         let waiting: BTreeSet<Txid> =

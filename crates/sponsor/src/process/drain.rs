@@ -111,7 +111,7 @@ pub fn drain(
         let txid = transaction.compute_txid();
         Ok(node.submit(&[transaction])?.map(|()| Some(Sent { txid, amount, fee })))
     };
-    for coins in worthy.chunks(COINS_PER_TRANSACTION) {
+    for coins in worthy.chunks(COINS_PER_TRANSACTION).chain(worthy.is_empty().then_some(worthy)) {
         let stuck = std::mem::take(&mut stuck);
         let verdict = match pay(&[coins, &stuck].concat())? {
             Err(_) if !stuck.is_empty() => pay(coins)?,

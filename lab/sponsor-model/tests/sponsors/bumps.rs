@@ -146,10 +146,28 @@ fn a_sweep_that_blocks_keep_passing_over_is_raised_although_it_pays_the_estimate
     let sweep = town.world.planned().find(|planned| planned.purpose == Purpose::Sweep).unwrap().clone();
     town.market(110);
     town.world.market = federation::FeeRate::per_vb(100);
+    town.bid_beyond_the_estimate = Some(federation::FeeRate::per_vb(2 * 101));
     let patience = town.world.state.params().fee_patience_blocks;
     assert_eq!(town.blocks_to_mine(&[sweep], 2 * patience), Some(patience + 1));
     town.advance(60);
     assert!(town.world.is_retired(0));
+}
+
+#[test]
+fn a_payout_is_raised_until_blocks_take_it_however_wrong_the_estimate_is_but_never_above_the_maximum() {
+    // From 4.5 sat/vB it takes four doublings: one after twelve blocks, and the others three blocks apart.
+    for (asked, blocks) in [(60, Some(22)), (600, None)] {
+        let mut town = Town::new();
+        let payouts = [town.withdraw(1_000_000)];
+        town.relay();
+        let estimate = town.world.market;
+        town.market(asked);
+        town.world.market = estimate;
+        let most = town.world.state.params().max_fee_rate;
+        town.bid_beyond_the_estimate = Some(federation::FeeRate::per_vb(2 * asked).min(most));
+        assert_eq!(town.blocks_to_mine(&payouts, 60), blocks);
+        assert!(town.children.len() <= 8, "{} children", town.children.len());
+    }
 }
 
 #[test]

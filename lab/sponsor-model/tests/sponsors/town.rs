@@ -31,6 +31,8 @@ pub struct Town {
     pub now_us: u64,
     /// Every child that the ledger took from a sponsor: its parent, its id and its fee.
     pub children: Vec<(Txid, Txid, Amount)>,
+    /// The most that a sponsor may bid, if the estimate is wrong.
+    pub bid_beyond_the_estimate: Option<FeeRate>,
     /// Those, and their splits and merges.
     sponsored: BTreeSet<Txid>,
     serial: u64,
@@ -64,6 +66,7 @@ impl Town {
             stranger: Wallet::new(1),
             now_us: 1_800_000_000_000_000,
             children: Vec::new(),
+            bid_beyond_the_estimate: None,
             sponsored: BTreeSet::new(),
             serial: 0,
         };
@@ -183,6 +186,7 @@ impl Town {
                 self.ledger.mempool().get(*child).unwrap(),
             );
             let (bid, paid, vbytes) = (state.payout_fee_rate(), planned.fee + *fee, entry.tx.vbytes);
+            let bid = self.bid_beyond_the_estimate.unwrap_or(bid);
             let is_its_price = |(rival, own_fee, all_fees): &(Arc<Tx>, u64, u64)| {
                 let price = (all_fees + vbytes).max(own_fee * vbytes / rival.vbytes + 2);
                 (rival.input.iter().any(|it| it.previous_output.txid == *parent)

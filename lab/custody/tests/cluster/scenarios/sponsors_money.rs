@@ -99,6 +99,19 @@ async fn a_drain_takes_coins_back_from_a_transaction_that_fees_have_overtaken() 
     Ok(())
 }
 
+/// Bug 902.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_takes_overtaken_coins_back_from_a_wallet_that_has_no_other() -> Result<()> {
+    let devnet = with_coins(&[400_000]).await?;
+    devnet.ledger().fee_market(8.0, 1.0).await?;
+    ask(&devnet, &drain(" --fee-rate 2"));
+    devnet.ledger().mine(1).await?;
+    assert_eq!(ask(&devnet, &drain(""))["waiting"], 0);
+    devnet.ledger().mine(1).await?;
+    assert_eq!(ask(&devnet, STATEMENT)["balance"], 0);
+    Ok(())
+}
+
 /// Bug 706.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_drain_leaves_a_payouts_coin_until_that_has_settled_unless_it_pays_the_highest_rate() -> Result<()>
