@@ -41,6 +41,7 @@ def encode(terms: Any) -> bytes:
             control = b"\1\0" + bytes.fromhex(it["spender"]) + keys(it["approvers"]) + bytes([it["quorum"]])
             control += leb128(it["delay_s"]) + leb128(it["daily_limit"])
     order = b"\1" + leb128(terms["order"]) if "order" in terms else b"\0"
+    control += leb128(terms.get("priority_fee", 0))
     return order + bytes([terms.get("includes_fee", 0)]) + keys(terms["signers"]) + bytes([terms.get("approved", 0)]) + control
 
 

@@ -45,7 +45,9 @@ impl Charges {
                     Some(payee) => (Memo::Account(payee).script().len(), *fee),
                     None => (request.script.len(), request.cost(*fee)),
                 };
-                let least = params.withdrawal_fee + cover(rate.of(OUTPUT_VBYTES + script_bytes as u64));
+                let least = params.withdrawal_fee
+                    + cover(rate.of(OUTPUT_VBYTES + script_bytes as u64))
+                    + request.priority_fee();
                 let most = request.max_fee.unwrap_or(params.withdrawal_fee);
                 self.balances = self.balances.checked_sub(leaves).ok_or("balances are overdrawn")?;
                 require((least..=most).contains(fee), || {

@@ -226,6 +226,13 @@ struct Signing {
     /// a hundredth of the amount, taken as at least 200,000 and at most 4,000,000. It is at least 200,000 if a gateway gives no quote.
     #[arg(long, value_name = "SAT")]
     max_fee: Option<u64>,
+    /// What to pay on top of the price, in satoshis, to pass those that wait. It counts toward `--max-fee`. By default it is
+    /// what every gateway asks, if that is at most a thousandth of the amount, taken as at least 20,000 and at most 400,000.
+    #[arg(long, value_name = "SAT", value_parser = amount())]
+    priority_fee: Option<u64>,
+    /// Have the request expire unless it is accepted within this time, and wait for the proof of either. It needs `--genesis`.
+    #[arg(long, value_name = "TIME", value_parser = patience, conflicts_with = "approvers")]
+    deadline: Option<Duration>,
     /// Where the signed request is kept. If the file exists, that request is sent again and no new one is made.
     #[arg(long, value_name = "FILE")]
     request: PathBuf,
@@ -269,7 +276,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
     let trust = genesis.as_deref().map(Trust::load).transpose()?;
     let ours = trust.as_ref().map(|it| it.genesis.id);
     let needed_trust = || trust.as_ref().context("this command needs `--genesis`");
-    let send = async |request: &SignedRequest| {
+    let send = async |request: &SignedRequest, patience: Duration| {
         let unsigned = request.unsigned();
         ensure!(unsigned.is_empty(), "it lacks the signatures of {}", policies::names(&unsigned));
         let is_far_off = request.id.time().0 > service::now_ms() + patience.as_millis() as u64;
@@ -292,24 +299,35 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
         format.print_as(&json!({"id": request.id, "unsigned": unsigned}), format!("{what}.\n{next}."))
     };
     let pay = async |to: Box<dyn Recipient>, amount, Ordering { order, includes_fee }, signing| {
-        let Signing { max_fee, request, signer: Signer { account, key }, approvers, signing_time } = signing;
+        let Signing {
+            max_fee,
+            priority_fee,
+            deadline,
+            request,
+            signer: Signer { account, key },
+            approvers,
+            signing_time,
+        } = signing;
         let (signers, is_payment) = (Vec::from_iter(approvers.iter().map(|it| it.0)), to.control().is_none());
         let terms = Terms {
             order,
             includes_fee,
             approved: is_payment && !signers.is_empty(),
             signers,
-            control: None,
+            ..Terms::default()
         };
-        let mandate = Mandate { account: account.map(|name| name.0), terms, signing_time };
+        let backdated =
+            deadline.map_or(Ok(Duration::ZERO), |it| policies::backdating(&needed_trust()?.genesis, it))?;
+        let mandate = Mandate { account: account.map(|name| name.0), terms, signing_time, backdated };
         let (amount, max_fee) = (Amount::from_sat(amount), max_fee.map(Amount::from_sat));
-        let order = Order { to, amount, max_fee, federation: ours, patience, mandate };
+        let priority_fee = priority_fee.map(Amount::from_sat);
+        let order = Order { to, amount, max_fee, priority_fee, federation: ours, patience, mandate };
         let tell = |price: &depositor::Price| eprintln!("{price}");
         let receipt = match order.request(&gateway, &passphrase.unlock(&key)?, &request, tell).await {
             Ok(request) if !request.unsigned().is_empty() => {
                 return print_unsigned(&request, format!("Request {} is saved", request.id));
             }
-            Ok(request) => send(&request).await?,
+            Ok(request) => send(&request, patience + deadline.unwrap_or_default()).await?,
             Err(error) => {
                 let withheld: depositor::Withheld = error.downcast()?;
                 eprintln!("{withheld}. Asking what has become of it");
@@ -409,9 +427,17 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
             Command::Freeze(Signer { account, key }) => {
                 let mandate = Mandate { account: account.map(|name| name.0), ..Mandate::default() };
                 let (to, amount) = (Box::new(Nobody(Control::Freeze)), Amount::ZERO);
-                let order = Order { to, amount, max_fee: Some(amount), federation: ours, patience, mandate };
+                let order = Order {
+                    to,
+                    amount,
+                    max_fee: Some(amount),
+                    priority_fee: None,
+                    federation: ours,
+                    patience,
+                    mandate,
+                };
                 let request = order.sign(&gateway, &passphrase.unlock(&key)?, |_| {}).await?;
-                if let Err(error) = send(&request).await {
+                if let Err(error) = send(&request, patience).await {
                     let now = policies::safeguards(&gateway, &request.account).await;
                     now.ok().filter(|it| it.frozen).ok_or(error)?;
                 }
@@ -451,7 +477,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                     return format
                         .print_as(&json!({"status": "announced", "id": request.id, "due_time": due}), text);
                 }
-                let receipt = send(&request).await?;
+                let receipt = send(&request, patience).await?;
                 let goal = match (until, request.kind()) {
                     (Until::Broadcast, RequestKind::Withdrawal) => WithdrawalStatus::Broadcast,
                     (Until::Settled, RequestKind::Withdrawal) => WithdrawalStatus::Settled,

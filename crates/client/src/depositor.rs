@@ -35,6 +35,8 @@ const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 const LEAST_CEILING: Amount = Amount::from_sat(200_000);
 /// It may never ask for more than this, which is less than a payout of the most inputs costs at that rate.
 const HIGHEST_CEILING: Amount = Amount::from_sat(4_000_000);
+/// A priority fee is paid in full and only saves time, so by default it is at most one part in this many of the ceiling.
+const PRIORITY_PARTS: u64 = 10;
 const OTHER_FEDERATION: &str = "the gateway serves another federation";
 
 /// What a depositor wants paid.
@@ -45,6 +47,8 @@ pub struct Order {
     pub amount: Amount,
     /// The highest price to pay, if not the bound of [`quote`].
     pub max_fee: Option<Amount>,
+    /// What to pay for priority, if not what [`quote`] advises.
+    pub priority_fee: Option<Amount>,
     /// The federation to sign for, if not the one that all the gateways name.
     pub federation: Option<Digest>,
     /// How long to wait for a quote from gateways that are catching up, or all down.
@@ -64,14 +68,18 @@ impl Order {
         file: &Path,
         tell: impl Fn(&Price),
     ) -> Result<SignedRequest> {
-        let (&Self { amount, max_fee, .. }, draft) = (&self, self.draft(key)?);
+        let Self { amount, max_fee, priority_fee, .. } = self;
         let saved = || {
             let request = read_request(file)?;
+            let offered = request.terms.as_ref().map_or(Amount::ZERO, |terms| terms.priority_fee);
+            let draft = self.draft(key, offered)?;
             let same = (request.account, request.amount, &request.terms)
                 == (draft.account, amount, &draft.terms)
                 && request.address == self.to.to_string();
             ensure!(same, "{} holds another request; use a new file for each", file.display());
-            if max_fee.zip(request.max_fee).is_some_and(|(asked, signed)| signed > asked) {
+            if max_fee.is_some_and(|asked| request.max_fee > Some(asked))
+                || priority_fee.is_some_and(|asked| offered > asked)
+            {
                 return Err(Withheld(request).into());
             }
             Ok(request)
@@ -92,9 +100,9 @@ impl Order {
     }
 
     /// What it asks for, but for the id and the bound.
-    fn draft(&self, key: &AccountKey) -> Result<Request> {
+    fn draft(&self, key: &AccountKey, priority_fee: Amount) -> Result<Request> {
         let mut mandate = self.mandate.clone();
-        mandate.terms.control = self.to.control().cloned();
+        (mandate.terms.control, mandate.terms.priority_fee) = (self.to.control().cloned(), priority_fee);
         let (signer, amount) = (key.0.public().into(), self.amount);
         let (account, terms) = mandate.for_key(signer)?;
         let id = RequestId::new(Default::default(), [0; 10]).kept_for(&signer);
@@ -110,9 +118,16 @@ impl Order {
         key: &AccountKey,
         tell: impl Fn(&Price),
     ) -> Result<SignedRequest> {
-        let (&Self { amount, max_fee, federation, patience, .. }, draft) = (self, self.draft(key)?);
+        let &Self { amount, max_fee, priority_fee, federation, patience, .. } = self;
+        // A bad order is told so before any gateway is asked.
+        self.draft(key, priority_fee.unwrap_or_default())?;
         let (federation, price) = terms(gateway, &*self.to, amount, federation, patience).await?;
-        let (fee, limit) = (price.lowest_fee, max_fee.unwrap_or(ceiling(amount)));
+        let priority_fee = priority_fee.unwrap_or(price.advice(amount, max_fee));
+        let draft = self.draft(key, priority_fee)?;
+        let (fee, limit) = (
+            price.lowest_fee.min(Amount::MAX_MONEY) + priority_fee,
+            max_fee.unwrap_or(ceiling(amount) + priority_fee),
+        );
         ensure!(
             fee <= limit || price.unanswered == 0,
             "there is no quote from {} of the gateways, and the rest may be lying with a price of {}. Try again when all answer",
@@ -125,8 +140,8 @@ impl Order {
             sat(fee.to_sat()),
             sat(limit.to_sat())
         );
-        let max_fee = max_fee.unwrap_or(price.max_fee);
-        tell(&Price { max_fee, ..price });
+        let max_fee = max_fee.unwrap_or_else(|| price.max_fee + priority_fee);
+        tell(&Price { max_fee, signed_priority_fee: priority_fee, ..price });
         let request =
             Request { id: self.mandate.date(gateway, &draft).await?, max_fee: Some(max_fee), ..draft };
         Ok(SignedRequest::signed_by(&key.0, &federation, request, self.to.to_string()))
@@ -141,7 +156,7 @@ impl std::error::Error for Withheld {}
 
 impl fmt::Display for Withheld {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("The saved request is signed with a higher `--max-fee`, so it is not sent again")
+        f.write_str("The saved request is signed with a higher `--max-fee` or `--priority-fee`, so it is not sent again")
     }
 }
 
@@ -243,6 +258,20 @@ pub struct Price {
     /// How many gateways have given no quote.
     unanswered: usize,
     max_fee: Amount,
+    /// The least that any gateway asks for passing those that wait.
+    priority_fee: Amount,
+    #[serde(skip)]
+    signed_priority_fee: Amount,
+}
+
+impl Price {
+    /// The priority fee to sign unasked. A liar could name any, so it takes every gateway's word.
+    fn advice(&self, amount: Amount, max_fee: Option<Amount>) -> Amount {
+        let is_fair = self.unanswered == 0
+            && self.priority_fee <= ceiling(amount) / PRIORITY_PARTS
+            && max_fee.is_none_or(|most| most.checked_sub(self.max_fee) >= Some(self.priority_fee));
+        if is_fair { self.priority_fee } else { Amount::ZERO }
+    }
 }
 
 impl fmt::Display for Price {
@@ -257,6 +286,11 @@ impl fmt::Display for Price {
                 f,
                 "No quote from {count} of the gateways, and the rest say {named}. It is at most {bound}"
             ),
+        }?;
+        match [self.signed_priority_fee, self.priority_fee].map(Amount::to_sat) {
+            [0, 0] => Ok(()),
+            [0, asked] => write!(f, ". Others are waiting, and `--priority-fee {asked}` would pass them"),
+            [signed, _] => write!(f, " with {} more for priority", sat(signed)),
         }
     }
 }
@@ -307,7 +341,8 @@ async fn terms(
     };
     let unanswered = offers.iter().filter(|offer| offer.is_err()).count();
     let highest_fee = offers.iter().flatten().filter(|it| is_ours(it)).map(|(_, quote)| quote.fee).max();
-    let (federation, Quote { position, fee: lowest_fee, max_fee, .. }) = reconcile(offers, ours)?;
+    let (federation, Quote { position, fee: lowest_fee, max_fee, priority_fee, .. }) =
+        reconcile(offers, ours)?;
     let highest_fee = highest_fee.unwrap_or(lowest_fee);
     let max_fee = max_fee.max(highest_bound);
     // A gateway without an offer may be the only honest one. But anyone may have silenced it, so it asks for little.
@@ -317,7 +352,20 @@ async fn terms(
         max_fee.min(ceiling(amount)).max(lowest_fee)
     };
     let fee = (unanswered == 0 && lowest_fee == highest_fee).then_some(lowest_fee);
-    Ok((federation, Price { position, fee, lowest_fee, highest_fee, unanswered, max_fee }))
+    let signed_priority_fee = Amount::ZERO;
+    Ok((
+        federation,
+        Price {
+            position,
+            fee,
+            lowest_fee,
+            highest_fee,
+            unanswered,
+            max_fee,
+            priority_fee,
+            signed_priority_fee,
+        },
+    ))
 }
 
 /// The highest bound that is signed on a gateway's word. Only the depositor can allow more.
@@ -334,7 +382,13 @@ async fn offer(gateway: &Client, to: &dyn Recipient, amount: Amount, ours: Optio
         let fee = control.price(status.withdrawal_fee.min(Amount::ONE_BTC));
         return Ok((
             status.federation_id,
-            Quote { position: status.position, fee, max_fee: fee, deferral: None },
+            Quote {
+                position: status.position,
+                fee,
+                max_fee: fee,
+                priority_fee: Amount::ZERO,
+                deferral: None,
+            },
         ));
     }
     ensure!(script_of(&to.to_string(), status.network).is_some(), "that is no address on {}", status.network);
@@ -386,6 +440,7 @@ fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<O
     for (named, other) in offers.into_iter().flatten() {
         ensure!(named == federation, "the gateways name different federations; give `--genesis`");
         (quote.fee, quote.max_fee) = (quote.fee.min(other.fee), quote.max_fee.max(other.max_fee));
+        quote.priority_fee = quote.priority_fee.min(other.priority_fee);
     }
     Ok((federation, quote))
 }
@@ -671,7 +726,10 @@ mod tests {
 
     fn offer(federation: u8, fee: u64) -> Offer {
         let (fee, max_fee) = (Amount::from_sat(fee), Amount::from_sat(2 * fee));
-        (Digest([federation; 32]), Quote { position: Default::default(), fee, max_fee, deferral: None })
+        (
+            Digest([federation; 32]),
+            Quote { position: Default::default(), fee, max_fee, priority_fee: Amount::ZERO, deferral: None },
+        )
     }
 
     #[test]
@@ -698,6 +756,7 @@ mod tests {
                 to: Box::new(to()),
                 amount,
                 max_fee,
+                priority_fee: None,
                 federation: None,
                 patience: Duration::ZERO,
                 mandate: Mandate::default(),

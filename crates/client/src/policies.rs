@@ -79,6 +79,18 @@ pub struct Mandate {
     pub terms: Terms,
     /// How much later than the delay the id is dated, to leave time for the other signers.
     pub signing_time: Duration,
+    /// How much earlier it is dated, to expire sooner: see [`backdating`].
+    pub backdated: Duration,
+}
+
+/// How far back to date an id, for its request to expire after `deadline`. An expiry is proven with no entry on the log, so
+/// no overload holds it up.
+pub fn backdating(genesis: &Genesis, deadline: Duration) -> Result<Duration> {
+    let lifetime_s = genesis.charter.params.request_lifetime_s;
+    let earlier = Duration::from_secs(lifetime_s).checked_sub(deadline).filter(|_| deadline.as_secs() > 0);
+    earlier.with_context(|| {
+        format!("a deadline is between 1 s and `request_lifetime_s`, which is {lifetime_s} s")
+    })
 }
 
 impl Mandate {
@@ -109,7 +121,8 @@ impl Mandate {
             lead_ms =
                 (Duration::from_secs(policy.delay_s).saturating_add(self.signing_time)).as_millis() as u64;
         }
-        let id = RequestId::new(Timestamp(service::now_ms()) + lead_ms, rand::random());
+        let start = Timestamp(service::now_ms() - self.backdated.as_millis() as u64);
+        let id = RequestId::new(start + lead_ms, rand::random());
         Ok(if request.control().is_some() { id.kept_for(&request.signer()) } else { id })
     }
 }
@@ -179,6 +192,10 @@ pub fn describe(request: &Request, network: bitcoin::Network) -> String {
             let order = request.order().map(|order| format!(", as order {order}")).unwrap_or_default();
             format!("pays {}{less} to {to}{order}", sat(request.amount.to_sat()))
         }
+    };
+    let what = match request.priority_fee().to_sat() {
+        0 => what,
+        fee => format!("{what}, with {} for priority", sat(fee)),
     };
     let bound =
         request.max_fee.map(|it| format!(". Its price is at most {}", sat(it.to_sat()))).unwrap_or_default();

@@ -81,8 +81,7 @@ impl State {
         {
             return Err(Refusal::BadDestination.into());
         }
-        let fee = self.opening_price(self.price_rate());
-        self.check_price(request, fee)?;
+        let fee = self.check_price(request, self.opening_price(self.price_rate()))?;
         // Else a stream of openings could void every vote, and no block would settle.
         let awaits_a_step = self.needs_a_step() && self.settlement.has_stepped;
         if awaits_a_step || !self.knows_what_is_mined() {

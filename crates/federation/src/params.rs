@@ -24,6 +24,8 @@ const FEE_COVER_PERCENT: u64 = 125;
 const SWEEP_PATIENCE_BLOCKS: u64 = 1_008;
 /// With more, the reserve would live off its users.
 pub(crate) const MAX_FEE_COVER_PERCENT: u64 = 150;
+/// Nobody pays more, so that no price overflows.
+pub(crate) const HIGHEST_FEE_RATE: FeeRate = FeeRate::per_vb(100_000);
 
 /// What no amendment can change, since it has been used to judge what is still in the state. A longer
 /// `request_lifetime_s`, for one, would revive requests that have been paid and forgotten.
@@ -77,7 +79,7 @@ pub struct Params {
     /// The lowest fee rate that we pay.
     #[serde(with = "crate::fee_rate::whole")]
     pub min_fee_rate: FeeRate,
-    /// The highest fee rate that we pay.
+    /// The highest fee rate that the reserve and sponsors pay. Above it, withdrawals pay the whole fee.
     #[serde(with = "crate::fee_rate::whole")]
     pub max_fee_rate: FeeRate,
     /// A payout is mined within this many blocks of its planning, or of the last rise in fees. Fewer cost more.
@@ -294,8 +296,8 @@ impl Params {
             ("reserve_floor", self.reserve_floor.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
             ("outflow_limit", self.outflow_limit.to_sat(), 0, Amount::MAX_MONEY.to_sat()),
             ("outflow_window_s", self.outflow_window_s, 1, 30 * DAY_MS / 1_000),
-            ("min_fee_rate", self.min_fee_rate.whole(), 1, 100_000),
-            ("max_fee_rate", self.max_fee_rate.whole(), self.min_fee_rate.whole(), 100_000),
+            ("min_fee_rate", self.min_fee_rate.whole(), 1, HIGHEST_FEE_RATE.whole()),
+            ("max_fee_rate", self.max_fee_rate.whole(), self.min_fee_rate.whole(), HIGHEST_FEE_RATE.whole()),
             ("min_deposit", self.min_deposit.to_sat(), self.least_min_deposit().to_sat(), coin),
             ("fee_patience_blocks", self.fee_patience_blocks, 3, 1_000),
             ("sweep_patience_blocks", self.sweep_patience_blocks, 0, 100_000),
@@ -358,10 +360,15 @@ impl Params {
         rate.clamp(self.min_fee_rate, self.max_fee_rate)
     }
 
-    /// What a payout bids at this market rate, and a sponsor for whatever is stuck: enough for miners to take it first.
+    /// What a payout bids at this market rate, and a sponsor for whatever is stuck.
     pub fn bid(&self, market: FeeRate) -> FeeRate {
-        self.clamp(market + market / 4 + FeeRate::per_vb(2))
+        self.clamp(outbid(market))
     }
+}
+
+/// Enough for miners to take a transaction first.
+pub(crate) fn outbid(market: FeeRate) -> FeeRate {
+    market + market / 4 + FeeRate::per_vb(2)
 }
 
 fn check_ranges(ranges: impl IntoIterator<Item = (&'static str, u64, u64, u64)>) -> Result<(), OutOfRange> {

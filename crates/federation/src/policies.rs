@@ -196,7 +196,7 @@ impl State {
             Some(_) if self.accounts.balance(account).is_none() => Err(Refusal::InsufficientBalance.into()),
             Some(control) => {
                 let fee = control.price(self.params.withdrawal_fee);
-                self.check_price(request, fee).map(|()| Permit::Control(fee))
+                self.check_price(request, fee).map(Permit::Control)
             }
         }
     }

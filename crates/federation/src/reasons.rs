@@ -68,7 +68,7 @@ pub enum Deferral {
     Limited,
     #[error("earlier withdrawals are as many as can be signed and sent in time")]
     AwaitingSignatures,
-    #[error("the ledger asks more than `max_fee_rate`, so no payout would be mined")]
+    #[error("the ledger asks more than `max_fee_rate`, and this withdrawal cannot pay that now")]
     FeesTooHigh,
     #[error("no more addresses can be opened until the members have reported on the ledger again")]
     AwaitingBlock,

@@ -29,6 +29,9 @@ pub struct Terms {
     pub approved: bool,
     /// What it does to the account, if it is no payment.
     pub control: Option<Control>,
+    /// What it pays on top of its price, within `max_fee`, to go before others while there is not room for all.
+    #[schema(value_type = u64)]
+    pub priority_fee: Amount,
 }
 
 /// What an account can do to itself. The order of the variants is part of the format.
@@ -79,10 +82,12 @@ pub enum BadTerms {
     NoMaxFee,
     #[error("`signers` are at most {} different keys", MAX_APPROVERS + 1)]
     Signers,
-    #[error("a `control` has no amount, recipient, `order`, `includes_fee` or `approved`")]
+    #[error("a `control` has no amount, recipient, `order`, `includes_fee`, `approved` or `priority_fee`")]
     Mixed,
     #[error("a `control`'s id ends with the first 6 bytes of its first signer")]
     Id,
+    #[error("`priority_fee` is at most 21 million coins")]
+    PriorityFee,
     #[error("no price can come out of an amount of 0")]
     NoAmount,
     #[error("the first order number is above the last")]
@@ -163,9 +168,10 @@ impl Request {
         require(self.max_fee.is_some(), BadTerms::NoMaxFee)?;
         require(are_distinct(&terms.signers, MAX_APPROVERS + 1), BadTerms::Signers)?;
         let pays = terms.order.is_some() || terms.includes_fee || terms.approved || !self.script.is_empty();
+        require(terms.priority_fee <= Amount::MAX_MONEY, BadTerms::PriorityFee)?;
         match &terms.control {
             None => require(!terms.includes_fee || self.amount > Amount::ZERO, BadTerms::NoAmount),
-            Some(_) if pays || self.amount > Amount::ZERO => Err(BadTerms::Mixed),
+            Some(_) if pays || self.amount.max(terms.priority_fee) > Amount::ZERO => Err(BadTerms::Mixed),
             // Else a thief who sees a freeze on its way could use up its id first, again and again.
             Some(_) if !self.id.is_kept_for(&self.signer()) => Err(BadTerms::Id),
             Some(Control::Policy(policy)) => policy.check(),
@@ -204,6 +210,11 @@ impl Request {
     /// Whether its price comes out of its amount.
     pub fn includes_fee(&self) -> bool {
         self.terms.as_ref().is_some_and(|terms| terms.includes_fee)
+    }
+
+    /// What it pays to go before others.
+    pub fn priority_fee(&self) -> Amount {
+        self.terms.as_ref().map_or(Amount::ZERO, |terms| terms.priority_fee)
     }
 
     /// What its recipient gets at this price.

@@ -27,8 +27,7 @@ impl State {
             return Err(Refusal::Dust.into());
         }
         let fee = self.transfer_price(self.price_rate(), to);
-        self.check_price(request, fee)?;
-        Ok(fee)
+        self.check_price(request, fee)
     }
 
     /// The sender has been debited.

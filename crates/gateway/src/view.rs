@@ -82,16 +82,10 @@ impl View {
     /// For an id on which the index has no decision: fails unless the state or a sheet bears that out. A missing record
     /// proves nothing, and whoever is told that an accepted request has expired will pay again.
     pub fn check_never_accepted(&self, account: &Key, id: RequestId) -> Result<(), Problem> {
-        let (state, mark) = (&self.state, Mark::new(account, id));
         if self.index.start().may_lack(id) {
             return Err(self.archived());
         }
-        let is_shown = if id.expired(state.now(), state.params()) {
-            let sheet = || self.index.sheet_contents(self.index.sheet_expiring(id.time())?, mark);
-            state.open_sheet_shows_lapsed(mark) || sheet().is_some_and(|contents| contents.show_lapsed(mark))
-        } else {
-            !state.is_mark_decided(mark)
-        };
+        let (state, is_shown) = (&self.state, self.shows_never_accepted(account, id));
         // Only a cancellation decides a future id, and an index that began later has not seen that.
         let Start { position, time, .. } = self.index.start();
         let may_be_cancelled =
@@ -103,6 +97,16 @@ impl View {
             return Err(Fault::Unrecorded.at(state.position()));
         }
         Ok(())
+    }
+
+    /// Whether the state or a sheet shows that no request with this id has been accepted. That takes no older history.
+    pub fn shows_never_accepted(&self, account: &Key, id: RequestId) -> bool {
+        let (state, mark) = (&self.state, Mark::new(account, id));
+        if !id.expired(state.now(), state.params()) {
+            return !state.is_mark_decided(mark);
+        }
+        let sheet = || self.index.sheet_contents(self.index.sheet_expiring(id.time())?, mark);
+        state.open_sheet_shows_lapsed(mark) || sheet().is_some_and(|contents| contents.show_lapsed(mark))
     }
 
     /// These items of a long list. It claims to be the present only once its caller says so.

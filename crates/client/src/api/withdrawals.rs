@@ -106,7 +106,7 @@ pub struct SignedRequest {
     #[serde(deserialize_with = "AccountName::key")]
     #[schema(value_type = AccountName)]
     pub account: Key,
-    /// A UUIDv7. The request expires `request_lifetime_s` after the time in it.
+    /// A UUIDv7. The request expires `request_lifetime_s` after the time in it, so date it back for a shorter deadline.
     pub id: RequestId,
     /// The recipient: an address for a withdrawal, and an account for a transfer or a new deposit address. Empty for a control.
     pub address: String,
@@ -124,7 +124,7 @@ pub struct SignedRequest {
     /// the tag is `ledgerline/withdrawal/v3`, their encoding comes before the script, and this is the first signer's.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     pub signature: Signature,
-    /// An order number, other signers, or a control.
+    /// An order number, a priority fee, other signers, or a control.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub terms: Option<Box<Terms>>,
     /// The signatures of the further signers on the same hash, by their keys.
@@ -239,7 +239,11 @@ pub struct Quote {
     /// A bound to sign, which leaves room for the market to double. The account pays the price, and not the bound.
     #[schema(value_type = u64)]
     pub max_fee: Amount,
-    /// Why the request would get a 503 just now, if it would.
+    /// A `priority_fee` to sign in `terms`, and to add to `max_fee`, with which the request would pass those that wait. It is 0 if none do.
+    #[serde(default)]
+    #[schema(value_type = u64)]
+    pub priority_fee: Amount,
+    /// Why the request would get a 503 just now without that, if it would.
     pub deferral: Option<Deferral>,
 }
 

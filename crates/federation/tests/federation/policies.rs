@@ -354,7 +354,7 @@ fn terms_are_signed_as_documented_and_a_request_without_them_is_stored_as_before
     let request = it.pay(&[SPENDER], 258, Terms { includes_fee: true, ..order(300) });
     let (id, signer) = (hex::encode(request.id.as_bytes()), it.key(SPENDER));
     let body =
-        format!("{id} 0000000000000102 0000000005f5e100 01ac02 01 01{signer} 00 00 {:x}", request.script);
+        format!("{id} 0000000000000102 0000000005f5e100 01ac02 01 01{signer} 00 00 00 {:x}", request.script);
     let (body, entry) = (hex::decode(body.replace(' ', "")).unwrap(), it.seal(&request));
     assert_eq!((entry[0], &entry[1..33], &entry[161..]), (3, &request.account.0[..], &body[..]));
     let federation = it.world.state.id();

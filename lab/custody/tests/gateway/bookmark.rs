@@ -3,7 +3,9 @@
 use anyhow::{Result, ensure};
 use bitcoin::TxOut;
 use client::api::SignedRequest;
-use federation::{Amount, Position, State, governance::Action, withdrawals::MAX_CLOCK_LEAD_MS};
+use federation::{
+    Amount, Position, State, governance::Action, proof::Proof, sheets::Fate, withdrawals::MAX_CLOCK_LEAD_MS,
+};
 use harness::Options;
 use serde_json::Value;
 use service::now_ms;
@@ -78,6 +80,12 @@ async fn a_request_from_before_the_bookmark_is_never_called_expired_or_paid_agai
     bank.devnet.await_ready("g2").await?;
     bank.level(1).await?;
     assert_archived(&[&paid, &ahead, &refused, &unsent]).await;
+    // As after a deadline, for which an id is dated back.
+    let proof =
+        eventually("a proof of the expiry", async || bank.gateways[1].proof(Some(&unsent)).await.ok());
+    let (proof, genesis) = (Proof::from_bytes(&proof.await?.proof)?, &bank.devnet.federation().genesis);
+    assert_eq!(proof.fate(&**genesis, &unsent.request(genesis.charter.network).unwrap()), Ok(Fate::Expired));
+    assert_eq!(get(&bank, "g2", &format!("proof/{account}/{}", paid.id)).await?["code"], "archived");
     assert_eq!(bank.ask(1, &fresh).await?, fresh_answer);
     assert_eq!(verdict(&bank.ask(1, &late).await), "422 expired");
     assert_eq!(bank.ask(0, &paid).await?, accepted);

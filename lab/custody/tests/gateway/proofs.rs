@@ -245,6 +245,41 @@ impl Depositor {
     }
 }
 
+fn depositors_folder(bank: &Bank) -> Result<tempfile::TempDir> {
+    let folder = tempfile::tempdir()?;
+    std::fs::copy(bank.devnet.dir().join("genesis.toml"), folder.path().join("genesis.toml"))?;
+    std::fs::copy(bank.devnet.dir().join("s1/passphrase"), folder.path().join("passphrase"))?;
+    let key_file = folder.path().join("account.key");
+    let passphrase = Passphrase::find(Some(&folder.path().join("passphrase")), &key_file)?;
+    AccountKey(bank.devnet.depositors()?.secret(0)).create(key_file, &passphrase, WorkFactor::DEVNET)?;
+    Ok(folder)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deadline_ends_in_a_proof_and_a_priority_fee_is_paid_once() -> Result<()> {
+    let bank = Bank::open(Options::quick().with("max_fee_rate", 100)).await?;
+    bank.devnet.ledger().fee_market(300.0, 0.5).await?;
+    bank.recorder.wait_for("fees to rise", federation::State::are_fees_too_high).await?;
+    bank.level(0).await?;
+    let payee = AccountName(bank.devnet.depositors()?.account(1));
+    let options = format!("--amount 10000 --gateway {}", bank.devnet.node("g1")?.url());
+    let depositor = Depositor { folder: depositors_folder(&bank)?, bank, liar: String::new() };
+
+    // With flat fees, no withdrawal can pay that market.
+    let withdraw = format!("withdraw --to {} {options} --request late --deadline", somebody());
+    assert_fails(depositor.run(&format!("{withdraw} 2s")).await, "needs `--genesis`");
+    assert_fails(depositor.check(&format!("{withdraw} 1day")).await, "a deadline is between 1 s and");
+    assert_fails(depositor.check(&format!("{withdraw} 2s")).await, "expired without being accepted");
+
+    let transfer = format!("transfer --to {payee} {options} --request soon --deadline 5min");
+    let receipt = depositor.check(&format!("{transfer} --priority-fee 3000")).await.unwrap();
+    assert_eq!((&receipt["fee"], &receipt["proven"]), (&4_000.into(), &true.into()));
+    for again in [transfer.clone(), format!("{transfer} --priority-fee 0")] {
+        assert_eq!(depositor.check(&again).await.as_ref(), Ok(&receipt));
+    }
+    depositor.bank.close(0).await
+}
+
 #[track_caller]
 fn assert_fails(outcome: Result<Value, String>, words: &str) {
     assert!(outcome.as_ref().is_err_and(|error| error.contains(words)), "{outcome:?}");
@@ -257,12 +292,7 @@ async fn a_lying_gateway_can_only_withhold_the_truth_from_a_depositor_with_the_g
     )
     .await?;
     let (folder, port, depositors) =
-        (tempfile::tempdir()?, service::free_ports(1)?, bank.devnet.depositors()?);
-    std::fs::copy(bank.devnet.dir().join("genesis.toml"), folder.path().join("genesis.toml"))?;
-    std::fs::copy(bank.devnet.dir().join("s1/passphrase"), folder.path().join("passphrase"))?;
-    let key_file = folder.path().join("account.key");
-    let passphrase = Passphrase::find(Some(&folder.path().join("passphrase")), &key_file)?;
-    AccountKey(depositors.secret(0)).create(key_file, &passphrase, WorkFactor::DEVNET)?;
+        (depositors_folder(&bank)?, service::free_ports(1)?, bank.devnet.depositors()?);
 
     let (honest, accepted, own) = (bank.gateways[0].clone(), bank.request(0, 10_000), depositors.account(2));
     assert_eq!(verdict(&bank.ask(0, &accepted).await), "200");

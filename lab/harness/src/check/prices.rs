@@ -32,6 +32,7 @@ struct Rates(FeeRate, FeeRate);
 fn events<'a>(
     history: &'a History,
     terms: &'a Terms,
+    bid: fn(&Params, FeeRate) -> FeeRate,
 ) -> impl Iterator<Item = (&'a Params, Rates, &'a Event)> {
     let (mut reported, mut rates) = (None::<Rates>, None::<Rates>);
     history.log.iter().flat_map(move |block| {
@@ -58,7 +59,7 @@ fn events<'a>(
 /// The most that the rate of payouts can ever have been.
 pub(crate) fn highest_bid(history: &History) -> FeeRate {
     let (terms, _) = super::amendments::follow(history, &super::keys::activations(history));
-    events(history, &terms).last().map(|(_, Rates(_, most), _)| most).unwrap_or_default()
+    events(history, &terms, bid).last().map(|(_, Rates(_, most), _)| most).unwrap_or_default()
 }
 
 /// A healthy log has the members' reports of a new tip within this time.
@@ -86,7 +87,13 @@ pub(crate) fn bid_in_a_lag(history: &History, time_us: u64) -> Option<FeeRate> {
 }
 
 fn bid(params: &Params, market: FeeRate) -> FeeRate {
-    (market + market / 4 + FeeRate::per_vb(2)).clamp(params.min_fee_rate, params.max_fee_rate)
+    bid_of_withdrawals(params, market).min(params.max_fee_rate)
+}
+
+/// Only they pay a market that is above the maximum.
+fn bid_of_withdrawals(params: &Params, market: FeeRate) -> FeeRate {
+    let bid = (market + market / 4 + FeeRate::per_vb(2)).max(params.min_fee_rate);
+    if market > params.max_fee_rate { bid } else { bid.min(params.max_fee_rate) }
 }
 
 fn widen(rates: &mut Option<Rates>, rate: FeeRate) {
@@ -100,7 +107,7 @@ fn cover(params: &Params, ledger_fee: Amount) -> Amount {
 
 pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
     let (mut prepaid, mut debited) = (HashMap::new(), 0u64);
-    let wrong = events(history, terms).filter_map(|(params, Rates(least, most), event)| {
+    let wrong = events(history, terms, bid).filter_map(|(params, Rates(least, most), event)| {
         let (deposit, paid) = match event {
             Event::DepositCredited { deposit } => (deposit, None),
             Event::DepositHeld {
@@ -143,7 +150,7 @@ pub(super) fn check_deposits(history: &History, terms: &Terms) -> Vec<String> {
 fn price(params: &Params, rate: FeeRate, request: &Request, payouts: u64, inputs: u64) -> Amount {
     let outputs = payouts.max(1) * (9 + request.script.len() as u64);
     let vbytes = outputs + payouts * PAYOUT_VBYTES + inputs * INPUT_VBYTES;
-    params.withdrawal_fee + cover(params, rate.of(vbytes) + HOOK * payouts)
+    params.withdrawal_fee + cover(params, rate.of(vbytes) + HOOK * payouts) + request.priority_fee()
 }
 
 /// A withdrawal pays for no more block space than its payouts take, and for no more inputs than its amount should need.
@@ -159,7 +166,7 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
         }
     }
     let mut found = Vec::new();
-    for (params, Rates(least, most), event) in events(history, terms) {
+    for (params, Rates(least, most), event) in events(history, terms, bid_of_withdrawals) {
         match event {
             Event::Accepted { request, sequence, fee, .. } => {
                 if *fee > request.max_fee.unwrap_or(params.withdrawal_fee) {
@@ -200,7 +207,7 @@ pub(super) fn check_withdrawals(history: &History, terms: &Terms) -> Vec<String>
 /// A transfer or an address goes to the account that was signed for, and is no cheaper than a withdrawal or a deposit.
 pub(super) fn check_transfers(history: &History, terms: &Terms) -> Vec<String> {
     let (mut found, mut credited) = (Vec::new(), HashSet::new());
-    for (params, Rates(least, most), event) in events(history, terms) {
+    for (params, Rates(least, most), event) in events(history, terms, bid) {
         match event {
             Event::DepositCredited { deposit } => credited.extend(deposit.account),
             Event::DepositReleased { account, .. } | Event::Disbursed { account, .. } => {
