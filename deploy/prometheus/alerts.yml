@@ -101,11 +101,11 @@ groups:
           summary: "No block has settled for twelve block intervals."
           runbook: docs/runbook.md#the-ledger-stands-still
       - alert: CustodyCoinsOrphaned
-        expr: max without (instance) (federation_orphaned_transactions) > 0
+        expr: max without (instance) (federation_alarm{code="coins_orphaned"}) == 1
         for: 2h
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} transactions from lost blocks have not come back."
+          summary: "Transactions from lost blocks have not come back."
           runbook: docs/runbook.md#deep-reorganisation
       - alert: CustodyCoinsFrozen
         expr: max without (instance) (federation_alarm{code="coins_frozen"}) == 1
@@ -146,6 +146,20 @@ groups:
         annotations:
           summary: "A replica does not vote, or lacks a link. `custody status` names it."
           runbook: docs/runbook.md#lost-replica-machine
+      - alert: CustodyWithdrawalsSlow
+        expr: max without (instance) (federation_alarm{code="withdrawals_slow"}) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Withdrawals are overdue. `custody status` names the stage and the nodes."
+          runbook: docs/runbook.md#withdrawals-are-slow
+      - alert: CustodyNodesSlow
+        expr: max without (instance) (federation_alarm{code="nodes_slow"}) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A signer or a replica is slow. `custody status` names it, and the cause."
+          runbook: docs/runbook.md#withdrawals-are-slow
       - alert: CustodyPauseWanted
         expr: max without (instance) (federation_alarm{code="pause_wanted"}) == 1
         labels: { severity: warning }

@@ -145,7 +145,7 @@ tests:
     interval: 1m
     input_series:
       - { series: federation_position, values: 1x131 }
-      - { series: 'federation_orphaned_transactions{job="custody-x",instance="a"}', values: 0x9 2x121 }
+      - { series: 'federation_alarm{code="coins_orphaned",job="custody-x",instance="a"}', values: 0x9 1x121 }
     promql_expr_test:
       - { expr: *firing, eval_time: 129m, exp_samples: [] }
       - { expr: *firing, eval_time: 130m, exp_samples: [{ labels: '{alertname="CustodyCoinsOrphaned"}', value: 1 }] }
@@ -284,6 +284,24 @@ tests:
     promql_expr_test:
       - { expr: *firing, eval_time: 24m, exp_samples: [] }
       - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyReplicaAbsent"}', value: 1 }] }
+
+  - name: CustodyWithdrawalsSlow
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x12 }
+      - { series: 'federation_alarm{code="withdrawals_slow",job="custody-x",instance="a"}', values: 0x9 1x2 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - { expr: *firing, eval_time: 11m, exp_samples: [{ labels: '{alertname="CustodyWithdrawalsSlow"}', value: 1 }] }
+
+  - name: CustodyNodesSlow
+    interval: 1m
+    input_series:
+      - { series: federation_position, values: 1x26 }
+      - { series: 'federation_alarm{code="nodes_slow",job="custody-x",instance="a"}', values: 0x9 1x16 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 24m, exp_samples: [] }
+      - { expr: *firing, eval_time: 25m, exp_samples: [{ labels: '{alertname="CustodyNodesSlow"}', value: 1 }] }
 
   - name: CustodyMemberLedgerBehind
     interval: 1m

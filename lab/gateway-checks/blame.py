@@ -61,6 +61,20 @@ def only_the_dead_are_called_missing(watcher: Watcher, devnet: Devnet) -> None:
         devnet.start(name)
 
 
+def a_death_marks_no_survivor(watcher: Watcher, devnet: Devnet) -> None:
+    devnet.kill("s4")
+    marked: set[tuple[str, str]] = set()
+
+    def members() -> Any:
+        items = devnet.get("members")["items"]
+        marked.update((it["name"], it["problem"]["title"]) for it in items if it["no_link_from"])
+        return {it["name"]: it["trouble"] for it in items}
+
+    devnets.eventually(members, lambda it: it["s4"] == "absent")
+    assert not marked, marked
+    devnet.start("s4")
+
+
 def a_second_death_freezes_the_key_and_the_outage_outlasts_the_gateway(watcher: Watcher, devnet: Devnet) -> None:
     devnet.kill("s4")
     watcher.sees("#verdict", "cannot stand another failure: it lacks s4")
@@ -122,6 +136,7 @@ def no_key_is_destroyed_that_the_next_try_needs(watcher: Watcher, devnet: Devnet
 SCENES = [
     nobody_may_leave_beside_a_signer_that_has_just_died,
     only_the_dead_are_called_missing,
+    a_death_marks_no_survivor,
     a_second_death_freezes_the_key_and_the_outage_outlasts_the_gateway,
     dead_bitcoin_nodes_are_named_and_not_their_signers,
     members_are_needed_until_their_last_key_is_handed_on,

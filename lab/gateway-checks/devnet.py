@@ -102,11 +102,12 @@ class Devnet:
             assert select.select([process], [], [], PATIENCE_S)[0], f"{name} has not ended"
             os.close(process)
 
-    def start(self, name):
+    def start(self, name, environment=None):
         """Returns once it listens. `devnet up` would wait until it is ready."""
         node, folder = self.node(name), self.folder / "net"
         with open(folder / name / "log", "a") as log:
-            self.restarted[name] = subprocess.Popen([self.binary, *node["command"]], cwd=folder, stdout=log, stderr=log)
+            command = [self.binary, *node["command"]]
+            self.restarted[name] = subprocess.Popen(command, cwd=folder, stdout=log, stderr=log, env=environment)
         eventually(lambda: node["ports"][0], is_listening)
 
     @contextlib.contextmanager

@@ -14,6 +14,7 @@ import devnet as devnets
 import on_call
 import proofs
 import schema
+import slow
 
 OPTIONS = "--signers 16 --spares 3 --coins 6000".split()
 PARAMETERS = "block_interval_ms=500 block_vbytes=40000 grace_blocks=20 phase_deadline_ms=4000 presence_ms=5000".split()
@@ -72,7 +73,10 @@ def main(binary, screenshots):
             on_call.check(binary, screenshots)
             fuzzing.result()
         lint_metrics(devnet)
-    blame.check(binary, screenshots)
+    with ThreadPoolExecutor() as pool:
+        limping = pool.submit(slow.check, binary, screenshots)
+        blame.check(binary, screenshots)
+        limping.result()
 
 
 if __name__ == "__main__":

@@ -77,6 +77,8 @@ def the_first_screen_has_a_verdict_and_a_margin(watcher: Watcher, devnet: Devnet
     watcher.shoot("healthy")
     with devnet.paused("s7"):
         watcher.sees("#verdict", "Needs attention.*lacks s7.*start those signers.*Accepted.*1 more may failMissing: s7")
+        watcher.sees("#switch-off", "s1, s2, s3, s4, s5, s6May restart")
+        watcher.sees_no("#verdict", "Switch off no")
         for name, page in watcher.pages.items():
             bottom = page.evaluate("document.getElementById('verdict').getBoundingClientRect().bottom")
             assert bottom <= SCREENS[name]["viewport"]["height"], f"the verdict needs scrolling on the {name}"
@@ -103,8 +105,31 @@ def nothing_unconfirmed_is_shown(devnet: Devnet) -> None:
     assert "pause_wanted" not in str(overview) and not overview["known"]["status"]["pause"]["votes"], overview
 
 
+def those_that_wait_for_a_threshold_count_and_are_never_missing(watcher: Watcher, devnet: Devnet) -> None:
+    names = [f"s{number}" for number in range(1, 8)]
+    devnet.kill(*names)
+    devnets.eventually(lambda: devnet.get("members"), lambda it: not any(one["present"] for one in it["items"]))
+    for name in names[:4]:
+        devnet.start(name)
+    watcher.sees("#signer-margin", r"1 too fewMissing: s5, s6, s7\.")
+    devnet.start("s5")
+
+    def health() -> Any:
+        it = devnet.get("overview")["health"]
+        assert set(it["missing_signers"]) - set(it["unable_signers"]) <= set(names[4:]), it
+        return it
+
+    devnets.eventually(health, lambda it: it["signer_margin"] == 0)
+    for name in names[5:]:
+        devnet.start(name)
+
+
 def a_credited_deposit_is_found_and_leads_to_a_statement(watcher: Watcher, devnet: Devnet) -> None:
     account, txid = deposit(devnet, 12)
+    watcher.look_up(f"{txid}:11")
+    watcher.sees("#found", f"^(?!.*{txid}:(?!11)).*{txid}:11")
+    watcher.look_up(f"{txid}:99")
+    watcher.sees("#found", "^Nothing was found")
     watcher.look_up(f"{txid}:0")
     watcher.sees("#found", f"Deposit of 0.00200000 BTCcredited.*{txid}:0.*{account}")
     for page in watcher.pages.values():
@@ -208,6 +233,10 @@ def high_fees_turn_requests_away_and_a_stuck_payout_fits_a_phone(watcher: Watche
 
 def a_withdrawal_follows_a_deep_reorganisation(watcher: Watcher, devnet: Devnet) -> None:
     paid = withdrawal(devnet, "settled")
+    # These are refused, and fill the first page of its account.
+    key = next(it for it in devnet.accounts if it.public_key_xonly.format().hex() == paid["account"])
+    for _ in range(3):
+        assert devnets.call(f"{devnet.gateway}/v1/withdrawals", devnet.request(key, 10**12))["status"] == 422
     watcher.look_up(paid["id"])
     watcher.sees("#found .pill", "settled")
     # The new chain has no room for the payout.
@@ -221,6 +250,9 @@ def a_withdrawal_follows_a_deep_reorganisation(watcher: Watcher, devnet: Devnet)
     watcher.sees("#found", "orphaned.*It is unpaid")
     watcher.sees("#figures", "1 unpaid since a reorganisation")
     watcher.sees("#reserves", "has undone 1 payment")
+    watcher.look_up(paid["account"])
+    watcher.sees("#found", f"Unpaid since a reorganisation.*orphaned.*Id{paid['id']}.*Newest withdrawals")
+    watcher.look_up(paid["id"])
     devnet.ledger("sim_fee_market", *CALM)
     watcher.sees("#found .pill", "settled")
     watcher.sees("#address", "bcrt1")
@@ -235,12 +267,34 @@ def a_lost_deposit_is_named_and_marked_under_its_account(watcher: Watcher, devne
     devnet.ledger("sim_fee_market", *BEYOND_THE_BOUND)
     devnet.ledger("invalidateblock", devnet.ledger("getblockhash", height))
     watcher.sees("#verdict", "Halted")
+    watcher.look_up(account)
+    watcher.sees("#found", "Its deposits are in doubt")
     vote(devnet, 5, "resume", "--height", str(height - 1))
     watcher.sees("main", f"Lost deposits: {txid[:8]}")
     watcher.look_up(account)
     watcher.sees("#found", f"Held and orphaned deposits.*orphaned.*{txid}:0")
     watcher.shoot("lost-deposit")
     devnet.ledger("sim_fee_market", *CALM)
+
+
+def abandoned_deposits_leave_the_verdict(watcher: Watcher, devnet: Devnet) -> None:
+    """It follows all other scenes, and takes the three votes of their last committee."""
+    script = "5120" + devnet.until("epochs")["items"][-1]["group_key"]
+    lost = [deposit(devnet, 1)[1], devnet.ledger("sim_pay", [{"script": script, "amount": 70_000}], True)["txid"]]
+    height = min(devnet.until(f"deposits?txid={txid}", lambda it: it["items"])["items"][0]["height"] for txid in lost)
+    devnet.ledger("sim_mining", 0)
+    devnet.ledger("invalidateblock", devnet.ledger("getblockhash", height))
+    devnet.ledger("sim_evict", lost)
+    devnet.ledger("sim_mining", BLOCK_MS)
+    watcher.sees("#verdict", "Halted")
+    vote(devnet, 3, "resume", "--height", str(height - 1))
+    watcher.sees("#verdict", r"Act now.*Missing with them: 200000 sat\. Held deposits of 70000 sat are lost too")
+    funding = devnet.ledger("sim_pay", [{"script": script, "amount": 300_000}, {"script": "6a034c4c00", "amount": 0}], True)["txid"]
+    watcher.look_up(funding)
+    watcher.sees("#found", "reserve funded.*Amount0.00300000 BTC")
+    for txid in lost:
+        vote(devnet, 3, "abandon", txid)
+    watcher.sees_no("main", "Act now|lost blocks")
 
 
 def a_proposal_is_no_handover(watcher: Watcher, devnet: Devnet) -> None:
@@ -279,6 +333,7 @@ def leavers_may_switch_off_after_the_sweep_and_the_bequest(watcher: Watcher, dev
         devnet.ledger("sim_mining", BLOCK_MS)
         watcher.sees("#epochs", "retiredIts key is not yet inherited")
         watcher.sees("#switch-off", "^(?!.*for good).*has yet to inherit")
+        watcher.sees("#signers", "s7(awaited|absent)has yet to hand on epoch 0")
         watcher.sees("#rotation", "^Epoch 0 has retired.*must keep running")
         watcher.sees("#rotation [aria-current]", "retired")
     watcher.sees("#epochs", "Its key is inherited by epoch 1")
@@ -321,6 +376,7 @@ def a_stalled_log_shows_its_cause_and_outlasts_the_gateway(watcher: Watcher, dev
 
 SCENES = [
     the_first_screen_has_a_verdict_and_a_margin,
+    those_that_wait_for_a_threshold_count_and_are_never_missing,
     a_credited_deposit_is_found_and_leads_to_a_statement,
     an_account_shows_all_that_it_has_and_no_empty_page,
     only_the_last_question_is_answered,
@@ -342,3 +398,4 @@ def check(binary: Path, folder: Path) -> None:
             watcher.look_up("")
             watcher.sees("#headline", "Healthy")
             scene(watcher, devnet)
+        abandoned_deposits_leave_the_verdict(watcher, devnet)

@@ -262,7 +262,7 @@ def statement(reader):
             return {"kind": "escrow", "ceremony": reader.leb128(), "escrow": counted(reader)}
         case 10:
             signed = {"kind": "signed", "number": reader.leb128(), "signatures": many(reader, counted)}
-            return signed | {"timing": [reader.leb128() for _ in range(3)], "list": reader.take(1)[0]}
+            return signed | {"timing": [reader.leb128() for _ in range(3)], "list": reader.take(1)[0], "taken_at": reader.leb128()}
         case 11:
             return {"kind": "pause", "seen": reader.leb128(), "pause": bool(reader.leb128())}
         case 12:

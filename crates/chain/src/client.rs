@@ -147,6 +147,10 @@ impl Client {
     async fn timed_exchange(&self, method: &str, request: &impl Serialize) -> Result<Vec<u8>, Error> {
         let (began, outcome) = (tokio::time::Instant::now(), self.exchange(request).await);
         metrics::histogram!("bitcoin_call_seconds", "method" => method.to_owned()).record(began.elapsed());
+        // These two take long on a sound node.
+        if outcome.is_ok() && !matches!(method, "waitfornewblock" | "getblock") {
+            service::stages::Part::Bitcoin.took(began.elapsed());
+        }
         outcome
     }
 
@@ -181,11 +185,11 @@ impl Client {
     }
 
     async fn exchange_once(&self, request: &impl Serialize) -> Result<Vec<u8>, Error> {
-        let login = self.login.read()?;
+        let login = self.login.read(None).await?;
         let outcome = self.exchange_as(&login, request).await;
         // A starting node may have replaced its cookie since we read it.
         if matches!(outcome, Err(Error::Unauthorized)) {
-            let newer = self.login.read()?;
+            let newer = self.login.read(Some(&login)).await?;
             if newer != login {
                 return self.exchange_as(&newer, request).await;
             }

@@ -48,6 +48,11 @@ pub fn span(ms: u64) -> String {
     humantime::format_duration(Duration::from_secs(ms / 1_000)).to_string()
 }
 
+/// `180 ms` or `2.8 s`.
+pub fn delay(ms: u64) -> String {
+    if ms < 1_000 { format!("{ms} ms") } else { format!("{:.1} s", ms as f64 / 1e3) }
+}
+
 /// `2027-01-04T10:00:00Z`.
 pub fn date(time: Timestamp) -> String {
     /// The format ends with the year 9999, and a file can claim any time.

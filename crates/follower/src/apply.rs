@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bulletin::Block;
-use federation::Entry;
+use federation::{Body, Entry, Key, PlanNumber, State, Statement, planner::Timing};
 
 use crate::{Error, Federation, Update, snapshots::Snapshot};
 
@@ -24,8 +24,16 @@ pub(crate) fn apply(
         state: Arc::clone(&tip.state),
         hash: block.hash,
         events,
+        timings: entries.iter().filter_map(|entry| timing(&tip.state, entry)).collect(),
         caught_up: false,
         synced: None,
         confirmed: false,
     })
+}
+
+/// What a member says with the signatures that the log has kept.
+fn timing(state: &State, entry: &Entry) -> Option<(Key, PlanNumber, Timing)> {
+    let Body::Statement(Statement::Signed { number, signatures, timing }) = entry.body() else { return None };
+    let is_kept = state.vault().flight(*number)?.signatures() == Some(signatures);
+    (is_kept && state.is_serving(entry.author())).then_some((*entry.author(), *number, *timing))
 }

@@ -34,6 +34,12 @@ pub struct Health {
     /// The names of the replicas or signers that it must hear from before it votes.
     #[serde(default)]
     pub awaited: Vec<String>,
+    /// How long its disk has lately taken over a sync, if that is slow, and otherwise 0.
+    #[serde(default)]
+    pub disk_ms: u16,
+    /// The same for how long the others have found it late.
+    #[serde(default)]
+    pub late_ms: u16,
     /// What it has of the finished volumes.
     #[serde(flatten)]
     pub holdings: Holdings,

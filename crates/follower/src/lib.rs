@@ -31,6 +31,7 @@ mod follower;
 mod genesis;
 mod held;
 mod lack;
+pub mod lateness;
 mod machine;
 pub mod member;
 mod moved;

@@ -6,18 +6,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
+    sync::Arc,
     time::Duration,
 };
 
 use bulletin::poll::{Answers, Asker, Claim, Heard, MemberState};
-use federation::{Key, Position, State};
+use federation::{Key, Position, State, settlement::Report};
 use tokio::{
     sync::{Notify, mpsc, watch},
     time::{sleep, timeout},
 };
 
 use crate::{
-    Federation, Progress, member,
+    Federation, Progress,
+    lateness::Lateness,
+    member,
     votes::{Moment, age, now},
 };
 
@@ -34,6 +37,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_FOR_A_BLOCK: Duration = Duration::from_millis(3_500);
 const QUEUED_ANSWERS: usize = 256;
 
+type Reports = Arc<BTreeMap<Key, Arc<Report>>>;
+
 /// What the polls show. A member that is in none of these sets may be running, or not.
 #[derive(Clone, Debug, Default)]
 pub struct Roll {
@@ -43,6 +48,21 @@ pub struct Roll {
     pub starting: BTreeSet<Key>,
     /// Those that have answered none of the last few polls.
     pub silent: BTreeSet<Key>,
+    /// Those that have just answered, and lack blocks that were confirmed seconds ago.
+    pub behind: BTreeSet<Key>,
+    /// Those whose last answer is overdue.
+    pub overdue: BTreeSet<Key>,
+    /// Those that keep answering late, and by how much.
+    pub slow: BTreeMap<Key, Duration>,
+    /// Each member's report as it stood before any of those that run gave its last answer.
+    pub earlier: Reports,
+}
+
+impl Roll {
+    /// Whether this member has just answered, and has caught up since its start.
+    pub fn answers(&self, member: &Key) -> bool {
+        self.running.contains(member) || self.behind.contains(member)
+    }
 }
 
 /// Keeps asking who runs.
@@ -58,6 +78,9 @@ struct Book {
     members: BTreeMap<Key, Line>,
     /// The last polls that a running member could have answered, oldest first, each with what was confirmed by then.
     polls: VecDeque<(Moment, Position)>,
+    /// The members' reports at the last few polls, oldest first.
+    reports: VecDeque<(Moment, Reports)>,
+    lateness: Lateness,
 }
 
 struct Line {
@@ -73,12 +96,18 @@ impl Line {
 }
 
 impl Book {
-    fn expect(&mut self, state: &State) {
+    fn expect(&mut self, state: &State, poll: Moment) {
         let cards = state.serving_committees().chain(state.confirmers()).flat_map(|it| &it.members);
         let serving: BTreeSet<Key> = cards.map(|card| card.identity).collect();
         self.members.retain(|member, _| serving.contains(member));
-        for member in serving {
-            self.members.entry(member).or_insert_with(|| Line { poll: now(), claim: None });
+        for member in &serving {
+            self.members.entry(*member).or_insert_with(|| Line { poll: poll - 1, claim: None });
+            self.lateness.asked(member.0, Duration::from_nanos(poll));
+        }
+        let report = |member| Some((member, Arc::clone(&state.heard(&member)?.report)));
+        self.reports.push_back((poll, Arc::new(serving.into_iter().filter_map(report).collect())));
+        while self.reports.get(1).is_some_and(|(at, _)| Duration::from_nanos(poll - at) >= ANSWER_HOLDS_FOR) {
+            self.reports.pop_front();
         }
     }
 
@@ -89,6 +118,10 @@ impl Book {
             self.polls.push_back((poll, confirmed));
             self.polls.drain(..self.polls.len().saturating_sub(MISSED_POLLS));
         }
+        let Roll { silent, starting, .. } = self.roll(poll);
+        let is_up = |it| self.members.contains_key(&it) && !silent.contains(&it) && !starting.contains(&it);
+        self.lateness.retain(|member| is_up(Key(*member)));
+        self.lateness.judge(Duration::from_nanos(now()));
     }
 
     fn oldest_poll(&self) -> (Moment, Position) {
@@ -101,11 +134,15 @@ impl Book {
 
     fn roll(&self, since: Moment) -> Roll {
         let (mut roll, (oldest, confirmed)) = (Roll::default(), self.oldest_poll());
+        roll.earlier = self.reports.front().map(|(_, reports)| Arc::clone(reports)).unwrap_or_default();
         for (member, line) in &self.members {
+            roll.slow.extend(self.lateness.slow(&member.0).map(|late| (*member, late)));
+            roll.overdue.extend(self.lateness.is_overdue(&member.0).then_some(*member));
             let set = match line.claim {
                 _ if line.poll < oldest => &mut roll.silent,
                 Some(Claim { state: MemberState::Starting | MemberState::Unsure, .. }) => &mut roll.starting,
                 Some(claim) if line.poll >= since && claim.position >= confirmed.0 => &mut roll.running,
+                Some(_) if line.poll >= since => &mut roll.behind,
                 _ => continue,
             };
             set.insert(*member);
@@ -182,10 +219,8 @@ impl RollCall {
     }
 
     async fn poll(&self, askers: &[Asker], first: usize) {
-        let state = self.progress.newest();
-        self.book.send_modify(|book| book.expect(&state));
-        drop(state);
         let (poll, confirmed) = (now(), self.progress.confirmed());
+        self.book.send_modify(|book| book.expect(&self.progress.newest(), poll));
         askers[first].poll(poll, 1);
         sleep(ASK_ALL_AFTER).await;
         if !self.book.borrow().members.values().all(|line| line.has_answered(poll)) {
@@ -218,8 +253,16 @@ impl RollCall {
         };
         if !candidates.is_empty() {
             let signed = member::who_signed(&self.federation.genesis.id, &claim.message(), &candidates);
-            let lines = signed.into_iter().map(|member| (member, Line { poll, claim: Some(claim) }));
-            self.book.send_modify(|book| book.members.extend(lines));
+            self.book.send_modify(|book| {
+                for member in signed {
+                    book.lateness.answered(
+                        &member.0,
+                        Duration::from_nanos(poll),
+                        Duration::from_nanos(now()),
+                    );
+                    book.members.insert(member, Line { poll, claim: Some(claim) });
+                }
+            });
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bulletin::Hash;
-use federation::{Event, State};
+use federation::{Event, Key, PlanNumber, State, planner::Timing};
 
 /// One block, applied.
 #[derive(Clone)]
@@ -14,6 +14,8 @@ pub struct Update {
     pub hash: Hash,
     /// What it caused.
     pub events: Vec<Event>,
+    /// What members say of the payouts whose signatures it has brought. It is only for an operator's eyes.
+    pub timings: Vec<(Key, PlanNumber, Timing)>,
     /// Whether this is the present, and not history. Until it is, a node must not vote, report or answer.
     pub caught_up: bool,
     /// The same state, if a signer may act on it. Other nodes never get one.

@@ -48,9 +48,23 @@ async function pageOf(path, query) {
   return { ...page, hasMore: next && next.items.length > 0 };
 }
 
-async function ask({ q, from, to, after, line, older }) {
+/** All that is known of one output. A search takes only its txid. */
+async function output(txid, vout) {
+  const isAt = (it) => it.txid?.toLowerCase() === txid.toLowerCase() && it.vout === vout;
+  const isMeant = ({ deposit, withdrawal, event }) =>
+    [deposit, withdrawal, ...(withdrawal?.parts ?? [])].some((it) => it && isAt(it)) || event?.deposit?.outpoint === `${txid.toLowerCase()}:${vout}`;
+  for (let after; ; ) {
+    const page = await get("search", { q: txid, after, limit: DEPOSITS_READ });
+    const items = page.items.filter(isMeant);
+    if (items.length || page.items.length < DEPOSITS_READ) return { ...page, items };
+    after = page.next;
+  }
+}
+
+async function ask({ q, from, to, after, line, older, later }) {
   // A deposit is written `txid:vout`.
-  const term = q.replace(/^([0-9a-f]{64}):\d+$/i, "$1");
+  const [, term = q, vout] = q.match(/^([0-9a-f]{64}):(\d+)$/i) ?? [];
+  if (vout) return { found: await output(term, Number(vout)) };
   const newest = () => pageOf("withdrawals", { account: term, after: older, newest_first: true, limit: NEWEST_WITHDRAWALS, allow_old: true });
   let found;
   try {
@@ -66,13 +80,14 @@ async function ask({ q, from, to, after, line, older }) {
   // An account whose deposits are all held has no balance to be found by.
   if (!account) return { found, deposits: !found.items.length && !after && ACCOUNT.test(term) && (await ofAccount()) };
   const lines = pageOf(`accounts/${account}/statement`, { from, to, after: line, limit: RESULTS_PER_PAGE });
-  const [withdrawals, deposits, statement] = await Promise.all([newest(), ofAccount(), lines.catch((failure) => ({ failure }))]);
-  return { found, withdrawals, deposits, statement };
+  const undone = pageOf("withdrawals", { account, unpaid: true, limit: RESULTS_PER_PAGE, after: later, allow_old: true });
+  const [withdrawals, unpaid, deposits, statement] = await Promise.all([newest(), undone, ofAccount(), lines.catch((failure) => ({ failure }))]);
+  return { found, withdrawals, unpaid, deposits, statement };
 }
 
 function draw(question, { answer, failure, isSilent }) {
   if (!answer) return show("found", empty(isSilent ? explain(failure) : "Looking…"));
-  const { found, withdrawals, deposits, statement } = answer;
+  const { found, withdrawals, unpaid, deposits, statement } = answer;
   const paid = found?.items.flatMap((item) => item.withdrawal ?? []);
   const isOld = isSilent || withdrawals?.caught_up === false || document.body.classList.contains("stale");
   const further = (page, cursor, label) =>
@@ -84,6 +99,8 @@ function draw(question, { answer, failure, isSilent }) {
       "div",
       found && [found.items.map((item) => result(item, paid)), !found.items.length && !deposits?.items?.length && nothing(question), !statement && lackedPast(found), further(found, "after", "More results")],
       deposits && doubtfulDeposits(deposits, Boolean(statement)),
+      unpaid?.items.length > 0 &&
+        h("div", h("h3.part", "Unpaid since a reorganisation"), unpaid.items.map(RESULTS.withdrawal), further(unpaid, "later", "More unpaid ones")),
       withdrawals &&
         h("div", h("h3.part", question.older ? "Older withdrawals" : "Newest withdrawals"), newestWithdrawals(withdrawals), further(withdrawals, "older", "Older withdrawals")),
       statement && h("h3.part", "Statement"),
@@ -107,7 +124,8 @@ function doubtfulDeposits({ items, hasMore, failure }, isAccount) {
   if (failure) return isAccount && empty(["Its deposits are unknown. ", explain(failure)]);
   const doubtful = items.filter(({ status, orphaned }) => status === "held" || orphaned === true);
   const rest = hasMore && h("p.note", `Only its first ${number(DEPOSITS_READ)} deposits were looked at. Look up a later one by its txid.`);
-  return (doubtful.length > 0 || rest) && h("div", h("h3.part", "Held and orphaned deposits"), doubtful.map(RESULTS.deposit), rest);
+  const halt = items.some(({ orphaned }) => orphaned === "unknown") && h("p.fault.bad", "Its deposits are in doubt: the ledger has reorganised deeply, and the custodians have yet to say which blocks are lost.");
+  return (doubtful.length > 0 || rest || halt) && h("div", h("h3.part", "Held and orphaned deposits"), halt, doubtful.map(RESULTS.deposit), rest);
 }
 
 const nothing = ({ after }) =>

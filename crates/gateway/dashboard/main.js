@@ -47,15 +47,13 @@ function drawAbout({ status: { federation_id, network, volume, rules, params } }
 
 function drawFigures({ status, members, waits, reserves }) {
   const key = members.keys.at(-1);
-  const minute = waits.items.filter((second) => status.time - second.time <= 60e3);
-  const paid = minute.reduce((sum, second) => sum + second.count, 0);
   const undone = reserves.undone?.count ? `, ${number(reserves.undone.count)} unpaid since a reorganisation` : "";
-  const longest = Math.max(waits.oldest_waiting_ms, ...minute.map((second) => second.max_ms));
+  const [median, p99] = waits.now ? [duration(waits.now.p50_ms), `p99 ${duration(waits.now.p99_ms)} · most in ${waits.now.stage}`] : ["–", "no withdrawal just now"];
   show(
     "figures",
     figure("Active key", key ? `Epoch ${key.epoch}` : "None yet", key && `needs any ${key.threshold} of its ${key.members} signers`),
     figure("Withdrawals accepted", number(status.next_sequence), `${number(reserves.unsettled.count)} not yet settled${undone}`),
-    figure("Longest wait", longest ? duration(longest) : "–", `${number(paid)} paid in the last minute`),
+    figure("Median wait now", median, p99),
     figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${feeRate(status)}`),
   );
 }

@@ -1,7 +1,7 @@
 // A gateway that restarts while the log stands still may be unable to rebuild its state, so the browser keeps a copy.
 
 /** Change it when the panels need more of a state than an earlier release has stored. */
-const KEY = "known-1";
+const KEY = "known-2";
 
 let kept = null;
 try {

@@ -3,16 +3,6 @@
 import { byName, duration, empty, h, number, pill, prose, show, some, spread } from "./dom.js";
 import { outlook } from "./verdict.js";
 
-/** Tips differ by a block or two merely because reports are not made at the same moment. */
-const TIP_SLACK_BLOCKS = 3;
-const TROUBLES = {
-  absent: ["bad", "absent"],
-  starting: ["warn", "catching up"],
-  no_share: ["bad", "cannot sign", "It lacks its share."],
-  unreached: ["bad", "cannot sign", "Its peers do not reach it."],
-  ledger: ["bad", "cannot sign", "Its Bitcoin node is down, behind or on another chain."],
-  other: ["bad", "cannot sign", "Its log says why."],
-};
 const SWITCH_OFF = {
   for_good: ["good", "May switch off for good"],
   signer: ["good", "Signer may switch off for good"],
@@ -20,13 +10,13 @@ const SWITCH_OFF = {
   briefly: ["busy", "May restart, one at a time"],
 };
 
-export function drawSigners({ status, members, health, live }) {
-  const serving = members.items.filter((member) => member.epochs.length || member.in_ceremony);
+export function drawSigners({ members, health, live }) {
+  const serving = members.items.filter((member) => member.epochs.length || member.in_ceremony || member.bequeaths.length);
   serving.sort((a, b) => byName(a.name, b.name));
   // An old state cannot show who has gone since, and the verdict can.
   const isGone = ({ name }) => !live && health.missing_signers.includes(name);
   show("keys", live && members.keys.map(keyMargin));
-  show("signers", h("div.tiles.roomy", serving.map((member) => signer(member, status.tip, live, isGone(member)))));
+  show("signers", h("div.tiles.roomy", serving.map((member) => signer(member, live, isGone(member)))));
 }
 
 function keyMargin({ epoch, members, threshold, able, margin }) {
@@ -40,39 +30,26 @@ function keyMargin({ epoch, members, threshold, able, margin }) {
   );
 }
 
-function signer(member, medianTip, live, isGone) {
-  const { name, epochs, proven, trouble, no_link_from, present, state_differs, tip, last_report_age_ms: age } = member;
-  const [tone, health, why] =
-    (isGone && ["bad", "missing"]) ||
-    (!live && ["idle", "unknown"]) ||
-    (tip === null && ["warn", "no report yet"]) ||
-    (state_differs && ["bad", "state differs"]) ||
-    TROUBLES[trouble] ||
-    (!present && ["bad", "absent"]) ||
-    (no_link_from.length > 0 && ["warn", "lacks links", `No link from ${no_link_from.join(", ")}.`]) ||
-    (medianTip - tip > TIP_SLACK_BLOCKS && ["warn", `${number(medianTip - tip)} blocks behind`]) ||
-    (proven.length < epochs.length && ["warn", "share unproven"]) || ["good", "healthy"];
-  return h(
-    `div.tile.${tone}`,
-    spread(h("b", name), h("small.state", health)),
-    h("small", epochs.length ? `epoch ${epochs.join(", ")}` : "joining", tip !== null && ` · height ${number(tip)}`),
-    live && age !== null && h("small", `heard ${age < 1e3 ? "just now" : `${duration(age)} ago`}`),
-    why && h("small", why),
+/** The gateway says what is wrong with a node. `well` is the tone and the word for one that has no problem. */
+function tile(name, problem, well, ...lines) {
+  const [tone, health] = problem ? [problem.severity === "critical" ? "bad" : "warn", problem.title.toLowerCase()] : well;
+  const why = problem?.detail && `${problem.detail[0].toUpperCase()}${problem.detail.slice(1)}.`;
+  return h(`div.tile.${tone}`, spread(h("b", name), h("small.state", health)), [...lines, why].map((line) => line && h("small", line)));
+}
+
+function signer({ name, epochs, bequeaths, slow, problem, tip, last_report_age_ms: age }, live, isGone) {
+  const role = epochs.length ? `epoch ${epochs.join(", ")}` : bequeaths.length ? `has yet to hand on epoch ${bequeaths.join(", ")}` : "joining";
+  return tile(
+    name,
+    isGone ? { severity: "critical", title: "missing" } : (live || slow) && problem,
+    live ? ["good", "healthy"] : ["idle", "unknown"],
+    [role, tip !== null && ` · height ${number(tip)}`],
+    live && age !== null && `heard ${age < 1e3 ? "just now" : `${duration(age)} ago`}`,
   );
 }
 
 export function drawReplicas({ replicas }) {
-  const tile = ({ name, reachable, voting, idle_ms, waits_for, no_link_to }) => {
-    const [tone, health] = voting ? ["good", "voting"] : reachable ? ["warn", "not voting"] : ["bad", "unreachable"];
-    return h(
-      `div.tile.${tone}`,
-      spread(h("b", name), h("small.state", health)),
-      !voting && h("small", `no vote for ${duration(idle_ms)}`),
-      waits_for.length > 0 && h("small", `waits for ${waits_for.join(", ")}`),
-      no_link_to.length > 0 && h("small", `no link to ${no_link_to.join(", ")}`),
-    );
-  };
-  show("replicas", h("div.tiles.roomy", replicas.items.map(tile)));
+  show("replicas", h("div.tiles.roomy", replicas.items.map(({ name, problem }) => tile(name, problem, ["good", "voting"]))));
 }
 
 export function drawSwitchOff({ operators, replicas, live }) {

@@ -91,6 +91,8 @@ export const RESULTS = {
     return row(`On the log: ${isSettling ? "first settled" : words(it.type)}`, standing, [
       ["When", `${date(it.time)}, position ${number(it.position)}`],
       ["Block", isSettling && number(it.height)],
+      ["Amount", it.deposit && coins(it.deposit.amount)],
+      ["Output", it.deposit && link(it.deposit.outpoint)],
       ["Request", it.request?.terms && [link(it.request.account), ` · ${asks(it.request)}`]],
       ...(it.request?.terms?.control?.policy ? policy(it.request.terms.control.policy) : []),
     ]);

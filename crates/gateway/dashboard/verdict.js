@@ -64,12 +64,13 @@ export function outlook(margin) {
   return margin ? ["good", `${margin} more may fail`] : ["warn", "No more may fail"];
 }
 
-function signerMargin({ signer_margin, missing_signers, unable_signers = [] }, keys = []) {
+function signerMargin({ signer_margin, missing_signers, unable_signers = [], slow_signers = [] }, keys = []) {
   const [tone, text] = outlook(signer_margin);
   const all = keys.length === 1 ? `All ${keys[0].members} can sign; it takes ${keys[0].threshold}.` : "All can sign.";
   const absent = missing_signers.filter((name) => !unable_signers.includes(name));
   const lists = [absent.length && `Missing: ${some(absent)}.`, unable_signers.length && `Running, but cannot sign: ${some(unable_signers)}.`];
-  return figure("Signers", text, lists.filter(Boolean).join(" ") || (signer_margin >= 0 && signer_margin !== null && all), tone);
+  lists.push(slow_signers.length && `Slow: ${some(slow_signers)}.`);
+  return figure("Signers", text, lists.filter(Boolean).join(" ") || (signer_margin >= 0 && signer_margin !== null && all), tone === "good" && slow_signers.length ? "warn" : tone);
 }
 
 function replicaMargin(replicas) {

@@ -4,9 +4,13 @@
 //! The follower gives only confirmed blocks, so a losing branch never gets here. The exception is the last blocks before
 //! a change of the rules, which only the next release can see confirmed. They are indexed for it, and not shown.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use federation::Event;
+use federation::{Event, Timestamp};
 use follower::{Follower, Update};
 use tokio::{runtime::Handle, task::JoinHandle, time::interval};
 
@@ -71,7 +75,7 @@ impl Indexer {
         // On a log that stands still, it is chance whether the present is proven before the last block gets here.
         let started = self.gateway.view().started
             || (*confirmed && *caught_up && is_level && self.gateway.progress.is_live());
-        self.gateway.waits.lock().take(time, events, started);
+        self.gateway.waits.lock().take(update, (Instant::now(), Timestamp(service::now_ms())), started);
         if !confirmed {
             return Ok(());
         }

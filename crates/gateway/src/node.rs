@@ -1,6 +1,10 @@
 //! Starts a gateway: the index, the follower, the indexer, and then the HTTP server.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use federation::Position;
 use follower::{Follower, Options, roll_call::RollCall};
@@ -62,7 +66,7 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
     }
     let view = View { state: follower.state(), index: index.snapshot(), started: false };
     tracing::info!(listen = %config.listen, from = %view.state.position(), indexed = %index.position(), "gateway started");
-    let waits = Mutex::new(WaitHistory::resume(&view.state, &view.index));
+    let waits = Mutex::new(WaitHistory::resume(&view.state, &view.index, Instant::now()));
     let gateway = Arc::new(Gateway {
         views: watch::Sender::new(Arc::new(view)),
         signatures: Default::default(),
@@ -103,17 +107,19 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         never = gateway.replica_watch.run() => match never {},
         never = gateway.sponsor_watch.run() => match never {},
         never = gateway.present.run(&gateway.progress, &gateway.views) => match never {},
-        never = report_readiness(&gateway, &probes) => never,
+        never = keep_time(&gateway, &probes) => never,
     }
 }
 
-async fn report_readiness(gateway: &Gateway, probes: &Probes) -> Result<(), Error> {
+/// Does what goes by the clock, even while no block comes.
+async fn keep_time(gateway: &Gateway, probes: &Probes) -> Result<(), Error> {
     loop {
         let ready = gateway.is_caught_up();
         if ready != probes.is_ready() {
             tracing::info!(ready, position = %gateway.view().state.position(), "readiness changed");
-            probes.set_ready(ready);
         }
+        probes.set_ready(ready);
+        gateway.waits.lock().advance(Instant::now());
         tokio::time::sleep(READINESS_INTERVAL).await;
     }
 }

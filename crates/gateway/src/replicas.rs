@@ -10,6 +10,7 @@ use federation::genesis::Replica;
 use follower::{
     Cluster, Federation, ReplicaInfo,
     census::{Census, Health},
+    lateness::Lateness,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -40,6 +41,8 @@ pub(crate) struct ReplicaWatch {
     heard: Mutex<HashMap<[u8; 32], Heard>>,
     /// What they last said of their links and of the finished volumes, and when.
     health: Mutex<HashMap<[u8; 32], (Answered, Health)>>,
+    /// How late they answer, and when its clock read 0.
+    lateness: (Mutex<Lateness>, Instant),
     /// Has all replicas asked again soon.
     wanted: watch::Sender<()>,
 }
@@ -85,6 +88,10 @@ pub(crate) struct Seen {
     pub awaited: Vec<String>,
     /// The peers that it says it has no link to, if it has just said.
     pub unlinked: Option<Vec<String>>,
+    /// How late it answers, if it keeps doing so.
+    pub late: Option<Duration>,
+    /// What it says of its disk, and of how late the others find it.
+    pub delays: [u16; 2],
 }
 
 impl ReplicaWatch {
@@ -94,6 +101,7 @@ impl ReplicaWatch {
             lost_volumes,
             heard: Mutex::default(),
             health: Mutex::default(),
+            lateness: (Mutex::default(), Instant::now()),
             wanted: watch::Sender::default(),
         }
     }
@@ -104,10 +112,12 @@ impl ReplicaWatch {
             let cluster = self.federation.cluster_of(&volume);
             self.heard.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
             self.health.lock().retain(|key, _| volume.replicas.iter().any(|replica| replica.key == *key));
+            self.lateness.0.lock().retain(|_| false);
             let counting = cluster.replicas.iter().map(|replica| self.keep_counting(&cluster, replica));
             tokio::select! {
                 _ = join_all(counting) => {}
                 _ = join_all(cluster.replicas.iter().map(|replica| self.keep_asking(&cluster, replica))) => {}
+                never = self.keep_judging() => match never {},
                 () = self.federation.leaves(&volume) => {}
             }
         }
@@ -144,13 +154,26 @@ impl ReplicaWatch {
         let mut heard = self.heard.lock().entry(replica.key).or_default().clone();
         loop {
             let (wanted, asked) = (self.wanted.subscribe(), Instant::now());
+            let (lateness, origin) = &self.lateness;
+            lateness.lock().asked(replica.key, asked - *origin);
             let (live, now) = (cluster.is_live(replica).await, Instant::now());
+            match live {
+                Some(_) => lateness.lock().answered(&replica.key, asked - *origin, now - *origin),
+                None => lateness.lock().retain(|key| *key != replica.key),
+            }
             (heard.was_asked, heard.answered) = (true, live.map(|_| Answered { asked, at: now }));
             if live == Some(true) {
                 heard.voted = Some(now);
             }
             self.heard.lock().insert(replica.key, heard.clone());
             rest(ASK_EVERY, wanted).await;
+        }
+    }
+
+    async fn keep_judging(&self) -> Infallible {
+        loop {
+            sleep(ASK_EVERY).await;
+            self.lateness.0.lock().judge(self.lateness.1.elapsed());
         }
     }
 
@@ -211,7 +234,9 @@ impl ReplicaWatch {
             let voting = reachable && voted == answered.map(|it| it.at);
             let unlinked = self.fresh(&card.key, |health| health.unlinked.clone());
             let awaited = self.fresh(&card.key, |health| health.awaited.clone()).unwrap_or_default();
-            Seen { card: card.clone(), reachable, voting, idle, awaited, unlinked }
+            let delays = self.fresh(&card.key, |health| [health.disk_ms, health.late_ms]).unwrap_or_default();
+            let late = self.lateness.0.lock().slow(&card.key);
+            Seen { card: card.clone(), reachable, voting, idle, awaited, unlinked, late, delays }
         };
         self.federation.volume().replicas.iter().map(see).collect()
     }

@@ -90,7 +90,7 @@ impl Gateway {
 
     /// Who can sign, by this state and the last polls.
     pub fn signers(&self, state: &State) -> Signers {
-        Signers::new(state, &self.roll_call.recent())
+        Signers::new(state, self.roll_call.recent())
     }
 
     /// What alarms and members' health are read from. Once the members have stopped confirming, only the unconfirmed

@@ -1,7 +1,11 @@
 //! Watches the sponsors that the configuration names. The log knows nothing of them, so this reads their metrics. Only
 //! numbers are taken from a sponsor, and only operators' views depend on them.
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    time::{Duration, Instant},
+};
 
 use client::api::{SponsorState, SponsorWallet};
 use federation::Amount;
@@ -11,17 +15,27 @@ use reqwest::{Client, redirect::Policy};
 
 const SCRAPE_INTERVAL: Duration = Duration::from_secs(2);
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A sound sponsor is not ready whenever the log pauses.
+const MISSED_AFTER: Duration = Duration::from_secs(10);
 /// A sponsor's metrics take a few kilobytes.
 const MAX_METRICS_BYTES: usize = 1 << 20;
 
 pub(crate) struct SponsorWatch {
     addresses: BTreeMap<String, String>,
     seen: Mutex<Vec<SponsorWallet>>,
+    /// When one could last help.
+    ready_at: Mutex<Instant>,
 }
 
 impl SponsorWatch {
     pub fn new(addresses: BTreeMap<String, String>) -> Self {
-        Self { seen: Mutex::new(addresses.keys().map(|name| wallet(name, "")).collect()), addresses }
+        let seen = Mutex::new(addresses.keys().map(|name| wallet(name, "")).collect());
+        Self { seen, addresses, ready_at: Mutex::new(Instant::now()) }
+    }
+
+    /// Whether it watches any, and none has been able to help for a while.
+    pub fn lacks_one(&self) -> bool {
+        !self.addresses.is_empty() && self.ready_at.lock().elapsed() > MISSED_AFTER
     }
 
     pub fn seen(&self) -> Vec<SponsorWallet> {
@@ -37,6 +51,9 @@ impl SponsorWatch {
                 asked.push(async move { wallet(name, &scrape(http, address).await.unwrap_or_default()) });
             }
             let seen = join_all(asked).await;
+            if seen.iter().any(|it| it.state == SponsorState::Ready) {
+                *self.ready_at.lock() = Instant::now();
+            }
             *self.seen.lock() = seen;
             tokio::time::sleep(SCRAPE_INTERVAL).await;
         }

@@ -38,5 +38,5 @@ pub fn state(position: u64, balances: &[(Key, u64)]) -> Arc<State> {
 /// A confirmed block that causes these events, and leaves these balances.
 pub fn update(position: u64, balances: &[(Key, u64)], events: Vec<Event>) -> Update {
     let (state, hash) = (state(position, balances), [position as u8; 32]);
-    Update { state, hash, events, caught_up: true, synced: None, confirmed: true }
+    Update { state, hash, events, timings: Vec::new(), caught_up: true, synced: None, confirmed: true }
 }

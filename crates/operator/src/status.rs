@@ -5,9 +5,7 @@ use std::fmt;
 use anyhow::{Result, ensure};
 use client::{
     Client,
-    api::{
-        self, Alarm, Health, KeyMargin, Member, Replica, Replicas, Reserves, Severity, SwitchOff, Trouble,
-    },
+    api::{self, Alarm, Health, KeyMargin, Member, NodeProblem, Replicas, Reserves, Severity, SwitchOff},
     words::{cover, date, names, sat, span, word},
 };
 use federation::{Epoch, FeeRate};
@@ -43,8 +41,10 @@ impl Status {
         )?;
         // The others may wait seconds for the present, and this must not be older than the alarms.
         let replicas = gateway.replicas_since(status.position).await?;
-        let serving =
-            members.items.into_iter().filter(|member| member.in_ceremony || !member.epochs.is_empty());
+        let serving = members
+            .items
+            .into_iter()
+            .filter(|it| it.in_ceremony || !it.epochs.is_empty() || !it.bequeaths.is_empty());
         Ok(Self {
             status,
             reserves,
@@ -56,16 +56,6 @@ impl Status {
             alarms: alarms.items,
             health: alarms.health,
         })
-    }
-
-    /// Whether this member answers polls while too few others do. A signer that starts then cannot catch up.
-    fn is_held_up(&self, member: &Member) -> bool {
-        let silent = &self.health.missing_signers;
-        let confirms = self.status.epoch.is_some_and(|epoch| member.epochs.contains(&epoch));
-        self.status.unconfirmed_ms.is_some()
-            && confirms
-            && !silent.is_empty()
-            && !silent.contains(&member.name)
     }
 }
 
@@ -137,7 +127,7 @@ impl fmt::Display for Status {
             writeln!(f, "Rotation\tto epoch {epoch}: {phase}, waiting for {awaited}")?;
         }
         writeln!(f, "\nMEMBER\tEPOCHS\tTIP\tHEARD\tPROBLEM")?;
-        self.members.iter().try_for_each(|member| write_member(f, member, self.is_held_up(member)))?;
+        self.members.iter().try_for_each(|member| write_member(f, member))?;
         write_replicas(f, &self.replicas)?;
         writeln!(f, "\nPROVIDER\tITS LOSS")?;
         self.providers.iter().try_for_each(|loss| writeln!(f, "{}\t{}", loss.name(), loss.reason))?;
@@ -187,10 +177,11 @@ impl fmt::Display for LogStatus {
 }
 
 fn write_health(f: &mut fmt::Formatter<'_>, health: &Health) -> fmt::Result {
-    let Health { level, title, cause, advice, requests, signer_margin, .. } = health;
+    let Health { level, title, cause, advice, requests, signer_margin, wait, .. } = health;
     writeln!(f, "Verdict\t{}: {title}\nCause\t{cause}\nTo do\t{advice}", word(level))?;
     let signers = signer_margin.map_or("unknown".into(), |margin| outlook(margin, "too few"));
-    writeln!(f, "Requests\t{}\nSigners\t{signers}\n", word(requests).replace('_', " "))
+    let wait = wait.as_ref().map_or("no withdrawal just now".into(), ToString::to_string);
+    writeln!(f, "Requests\t{}\nWait\t{wait}\nSigners\t{signers}\n", word(requests).replace('_', " "))
 }
 
 fn write_alarms(f: &mut fmt::Formatter<'_>, alarms: &[Alarm]) -> fmt::Result {
@@ -209,7 +200,10 @@ fn write_quorum(
 
 fn write_replicas(f: &mut fmt::Formatter<'_>, replicas: &Replicas) -> fmt::Result {
     writeln!(f, "\nREPLICA\tADDRESS\tPROBLEM")?;
-    replicas.items.iter().try_for_each(|replica| write_replica(f, replica))
+    replicas
+        .items
+        .iter()
+        .try_for_each(|it| writeln!(f, "{}\t{}\t{}", it.name, it.address, problem(it.problem.as_ref())))
 }
 
 fn outlook(margin: i32, failure: &str) -> String {
@@ -219,44 +213,20 @@ fn outlook(margin: i32, failure: &str) -> String {
     }
 }
 
-fn write_replica(f: &mut fmt::Formatter<'_>, replica: &Replica) -> fmt::Result {
-    let problem = match replica {
-        Replica { no_link_to, .. } if !no_link_to.is_empty() => {
-            format!("no link to {}", no_link_to.join(", "))
-        }
-        Replica { voting: true, .. } => "-".into(),
-        Replica { reachable: true, idle_ms, waits_for, .. } if !waits_for.is_empty() => {
-            format!("not voting for {}; waits for {}", span(*idle_ms), waits_for.join(", "))
-        }
-        Replica { reachable: true, idle_ms, .. } => format!("not voting for {}", span(*idle_ms)),
-        Replica { idle_ms, .. } => format!("unreachable; not voting for {}", span(*idle_ms)),
-    };
-    writeln!(f, "{}\t{}\t{problem}", replica.name, replica.address)
-}
-
-fn write_member(f: &mut fmt::Formatter<'_>, member: &Member, is_held_up: bool) -> fmt::Result {
-    let epochs = member.epochs.iter().map(Epoch::to_string).collect::<Vec<_>>().join(",");
+fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
+    let epochs =
+        Vec::from_iter(member.bequeaths.iter().chain(&member.epochs).map(Epoch::to_string)).join(",");
     let tip = member.tip.map_or("-".into(), |tip| tip.to_string());
     let heard = member.last_report_age_ms.map_or("never".into(), |ms| format!("{} ago", span(ms)));
-    let unlinked = format!("no link from {}", member.no_link_from.join(", "));
-    let problem = match member.trouble {
-        _ if member.state_differs => "STATE DIFFERS",
-        _ if !member.present && is_held_up => "runs, but posts nothing until enough signers do",
-        Some(Trouble::Starting) => "runs, but has not caught up",
-        Some(Trouble::Absent) => "absent",
-        Some(Trouble::NoShare) => "CANNOT SIGN: it lacks its share",
-        Some(Trouble::Unreached) => "CANNOT SIGN: its peers do not reach it",
-        Some(Trouble::Ledger) => "CANNOT SIGN: its Bitcoin node is down, behind or on another chain",
-        // An earlier release names no trouble.
-        _ if !member.present => "absent",
-        _ if member.able != member.proven => {
-            "CANNOT SIGN: it lacks its share, its peers do not reach it, or its ledger node is down or behind"
-        }
-        _ if member.proven != member.epochs => "no proven share",
-        _ if !member.no_link_from.is_empty() => &unlinked,
-        _ => "-",
-    };
-    writeln!(f, "{}\t{epochs}\t{tip}\t{heard}\t{problem}", member.name)
+    writeln!(f, "{}\t{epochs}\t{tip}\t{heard}\t{}", member.name, problem(member.problem.as_ref()))
+}
+
+fn problem(it: Option<&NodeProblem>) -> String {
+    match it {
+        None => "-".into(),
+        Some(NodeProblem { title, detail, .. }) if detail.is_empty() => title.clone(),
+        Some(NodeProblem { title, detail, .. }) => format!("{title}: {detail}"),
+    }
 }
 
 /// Whether an operator's nodes may be switched off.

@@ -97,6 +97,8 @@ impl Admission for Hook {
             unlinked: self.stock.status.wait().unlinked(),
             is_disk_unbounded: self.stock.alarm.is_raised(),
             awaited: self.stock.status.wait().awaited(),
+            disk_ms: service::stages::Part::Disk.delay_ms(),
+            late_ms: service::stages::Part::Peers.delay_ms(),
             holdings: self.stock.holdings(),
         };
         serde_json::to_vec(&health).expect("it is plain data")

@@ -5,9 +5,8 @@
 //! (`_seconds`, `_bytes`).
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::{StatusCode, header};
@@ -23,6 +22,8 @@ const SECONDS_BUCKETS: &[f64] =
 const CPU_TIME: &str = "process_cpu_time_seconds";
 const PEAK_MEMORY: &str = "process_peak_resident_memory_bytes";
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+/// A node's main loop says several times a second that it is ready, so readiness lapses when that loop hangs.
+const READY_FOR: Duration = Duration::from_secs(5);
 
 static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     let handle = PrometheusBuilder::new()
@@ -65,7 +66,8 @@ fn measure_process() {
 /// A node's probes. Clones share their readiness; the metrics belong to the whole process.
 #[derive(Clone, Debug)]
 pub struct Probes {
-    ready: Arc<AtomicBool>,
+    /// When it last said that it is ready, and for how long that holds.
+    ready: Arc<Mutex<Option<(Instant, Duration)>>>,
     why_not: Arc<Mutex<String>>,
     more: watch::Receiver<String>,
 }
@@ -82,9 +84,14 @@ impl Probes {
         Self { more, ..self }
     }
 
-    /// Sets whether `/readyz` answers 200 or 503.
+    /// Sets whether `/readyz` answers 200 or 503. The main loop must repeat a yes, which lapses after five seconds.
     pub fn set_ready(&self, ready: bool) {
-        self.ready.store(ready, Ordering::Relaxed);
+        self.set_ready_for(ready.then_some(READY_FOR));
+    }
+
+    /// The same for a loop with longer rounds. `None` is a no.
+    pub fn set_ready_for(&self, span: Option<Duration>) {
+        *self.ready.lock().unwrap_or_else(PoisonError::into_inner) = span.map(|it| (Instant::now(), it));
     }
 
     /// Sets what `/readyz` says after "not ready", in whole lines.
@@ -92,9 +99,14 @@ impl Probes {
         *self.why_not.lock().unwrap_or_else(PoisonError::into_inner) = why_not;
     }
 
-    /// What was last set.
+    /// What was last set, unless it has lapsed.
     pub fn is_ready(&self) -> bool {
-        self.ready.load(Ordering::Relaxed)
+        self.holds() == Some(true)
+    }
+
+    /// Whether the last yes still holds, if the last word was one.
+    fn holds(&self) -> Option<bool> {
+        self.ready.lock().unwrap_or_else(PoisonError::into_inner).map(|(since, span)| since.elapsed() < span)
     }
 
     /// The routes, to be merged into a node's own.
@@ -110,18 +122,25 @@ impl Probes {
         let probes = self.clone();
         let readiness = move || async move {
             let why_not = probes.why_not.lock().unwrap_or_else(PoisonError::into_inner);
-            match probes.is_ready() {
-                true => (StatusCode::OK, "ready\n".to_owned()),
-                false => (
+            match probes.holds() {
+                Some(true) => (StatusCode::OK, "ready\n".to_owned()),
+                Some(false) => {
+                    (StatusCode::SERVICE_UNAVAILABLE, "not ready\nits main loop hangs\n".to_owned())
+                }
+                None => (
                     StatusCode::SERVICE_UNAVAILABLE,
                     format!("not ready\n{why_not}{}", *probes.more.borrow()),
                 ),
             }
         };
         let metrics = move || async move {
-            measure_process();
-            stages::catch_up();
-            ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], RECORDER.render() + &more())
+            // It takes milliseconds, and this thread may carry requests or polls.
+            let text = tokio::task::spawn_blocking(move || {
+                measure_process();
+                stages::catch_up();
+                RECORDER.render() + &more()
+            });
+            ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], text.await.unwrap_or_default())
         };
         Router::new()
             .route("/metrics", get(metrics))
@@ -153,6 +172,8 @@ mod tests {
         assert_eq!(get("readyz").await.status(), 503);
         probes.set_ready(true);
         assert_eq!(get("readyz").await.status(), 200);
+        probes.set_ready_for(Some(Duration::ZERO));
+        assert_eq!(get("readyz").await.text().await.unwrap(), "not ready\nits main loop hangs\n");
         assert!(get("metrics").await.text().await.unwrap().contains("# HELP process_resident_memory_bytes"));
 
         stages::stamp(stages::Point::Delivered, 7, 3);

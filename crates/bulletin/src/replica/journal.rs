@@ -226,11 +226,13 @@ impl<S: Storage + Metrics> Disk<S> {
                 let files = (section_bytes >= SECTION_BYTES).then(|| Item::Files(state.files.clone()));
                 (std::mem::take(&mut state.unwritten), std::mem::take(&mut state.held), state.height, files)
             };
+            let began = tokio::time::Instant::now();
             for item in &unwritten {
                 (sections, ..) = sections.append(section, item).await.map_err(failed)?;
             }
             if !unwritten.is_empty() {
                 sections = sections.sync(section).await.map_err(failed)?;
+                service::stages::Part::Disk.took(began.elapsed());
                 metrics::counter!("bulletin_journal_syncs_total").increment(1);
             }
             let bytes: usize = unwritten.iter().map(Bytes::len).sum();

@@ -151,6 +151,7 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
             self.sound_at = now;
         } else if now - self.sound_at > LIMPS_AFTER {
             lock(&node.status.pulse).limp();
+            service::stages::Part::Peers.took(now - self.sound_at);
         }
         let since = now - std::mem::replace(&mut self.beat_at, now);
         let last_at = lock(&consensus.last_block).as_ref().map(|(at, ..)| *at);

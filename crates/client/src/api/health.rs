@@ -162,7 +162,14 @@ pub struct Member {
     /// Why it cannot sign for the first of its other `epochs`, if it has any.
     #[serde(default)]
     pub trouble: Option<Trouble>,
-    /// The able members that it says have no link to it.
+    /// What makes it slow, if it is.
+    pub slow: Option<String>,
+    /// What is most wrong with it, if anything.
+    pub problem: Option<NodeProblem>,
+    /// The retired epochs whose keys it has yet to hand on.
+    #[serde(default)]
+    pub bequeaths: Vec<Epoch>,
+    /// The able members that it has said for some seconds to have no link to it.
     #[serde(default)]
     pub no_link_from: Vec<String>,
     /// Whether it is in the running ceremony.
@@ -191,12 +198,25 @@ pub struct Member {
     pub signer_switch_off_reason: String,
 }
 
+/// What is wrong with a signer or a replica, in words for an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeProblem {
+    /// It is critical if the node is of no use now.
+    pub severity: Severity,
+    /// In a word or two.
+    pub title: String,
+    /// A clause that says more, or nothing.
+    pub detail: String,
+}
+
 /// Why a member cannot sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Trouble {
-    /// It answers no poll, or has not reported within `presence_ms`.
+    /// It answers no poll.
     Absent,
+    /// It runs, and has not reported within `presence_ms`.
+    Unreported,
     /// It runs, and has not caught up with the log.
     Starting,
     /// It attests another state than this gateway has.
@@ -294,8 +314,12 @@ pub struct Replica {
     pub provider: Option<Provider>,
     /// Whether it answers this gateway.
     pub reachable: bool,
-    /// Whether it says that it votes, and has just seen the log grow.
+    /// Whether it says that it votes, and has just seen the log grow, or would have but for slow replicas.
     pub voting: bool,
+    /// What makes it slow, if it is.
+    pub slow: Option<String>,
+    /// What is most wrong with it, if anything.
+    pub problem: Option<NodeProblem>,
     /// How long this gateway has not seen it voting. It is 0 while it votes.
     pub idle_ms: u64,
     /// Whom it says it must hear from before it votes, since it cannot tell whether its disk is old: replicas by name, and `signer NAME`,
@@ -312,11 +336,7 @@ pub struct Replica {
 /// Something that an operator should look at.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Alarm {
-    /// A stable name: `log_stalled`, `unconfirmed`, `log_forked`, `halted`, `books_unbalanced`, `state_differs`, `key_frozen`, `dealer_cheated`, `reserve_low`,
-    /// `payouts_behind`, `coins_orphaned`, `coins_frozen`, `liquidity_short`, `no_margin`, `reserve_short`, `settlement_behind`, `ceremony_aborted`,
-    /// `transaction_stuck`, `retirement_stalled`, `reserve_draining`, `fees_too_high`, `fee_rate_unknown`, `ledger_stalled`, `paused`,
-    /// `pause_wanted`, `outflow_high`,
-    /// `members_absent`, `replicas_waiting`, `replicas_absent`, `history_at_risk`, `disk_unbounded`, `false_complaint`, `keys_expiring` or `deposits_held`.
+    /// A stable name, such as `log_stalled`. The runbook has an entry for each.
     pub code: String,
     /// How urgent it is.
     pub severity: Severity,

@@ -15,6 +15,7 @@ mod policies;
 mod problem;
 mod rotation;
 mod transfers;
+mod waits;
 mod withdrawals;
 
 pub use account::*;
@@ -34,6 +35,7 @@ pub use rotation::*;
 use serde::{Deserialize, Serialize};
 pub use transfers::*;
 use utoipa::{IntoParams, ToSchema};
+pub use waits::*;
 pub use withdrawals::*;
 
 /// A whole list.

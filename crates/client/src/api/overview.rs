@@ -6,7 +6,7 @@ use utoipa::ToSchema;
 
 use super::{
     Alarm, Ceremony, Deposit, EpochView, Members, Motion, Replicas, Reserves, Status, SwitchOff, Transaction,
-    Waits,
+    Wait, Waits,
 };
 
 /// The alarms that are raised, and what they come to.
@@ -44,6 +44,11 @@ pub struct Health {
     /// Those of them that run.
     #[serde(default)]
     pub unable_signers: Vec<String>,
+    /// The signers that can sign, and are slow.
+    #[serde(default)]
+    pub slow_signers: Vec<String>,
+    /// How long withdrawals wait: `now` in `/v1/waits`.
+    pub wait: Option<Wait>,
 }
 
 /// How well the federation is.

@@ -379,42 +379,12 @@ pub struct WithdrawalQuery {
     pub account: Option<AccountName>,
     /// The `next` of the page before.
     pub after: Option<String>,
+    /// Lists, by sequence, only those that a deep reorganisation has left unpaid.
+    pub unpaid: Option<bool>,
     /// Lists from the newest backwards.
     pub newest_first: Option<bool>,
     /// The most items to give: 100 by default, and never more than 1,000.
     pub limit: Option<u32>,
     /// Takes an answer with `caught_up: false` rather than a 503. It is for operators, while the log stands still.
     pub allow_old: Option<bool>,
-}
-
-/// How long recent withdrawals waited, on the log's clock: from the block that accepted one to the block by which
-/// most members had reported that the ledger took its payout. So a wait includes the delay of those reports, and
-/// leaves out the request's way to the log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Waits {
-    /// The log position that this answer reflects.
-    pub position: Position,
-    /// False if this gateway could not show that the answer is the present.
-    pub caught_up: bool,
-    /// Accepted withdrawals that are still waiting.
-    pub waiting: u64,
-    /// How long the oldest of them has waited.
-    pub oldest_waiting_ms: u64,
-    /// The seconds of the last ten minutes in which waits ended, oldest first.
-    pub items: Vec<WaitSecond>,
-}
-
-/// The waits that ended in one second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct WaitSecond {
-    /// When the second began.
-    pub time: Timestamp,
-    /// How many there were.
-    pub count: u64,
-    /// Their median.
-    pub p50_ms: u64,
-    /// Their 99th percentile.
-    pub p99_ms: u64,
-    /// The longest.
-    pub max_ms: u64,
 }

@@ -25,6 +25,8 @@ pub struct Timing {
     pub verdict_ms: u16,
     /// Which of the key's [lists](State::early_lists) suits the members that it now finds late.
     pub list: u8,
+    /// When its Bitcoin node said that it had the payout, by its own clock, or else 0. It is for operators, and no rule reads it.
+    pub taken_at: crate::Timestamp,
 }
 
 /// P4: when members may give their answers for a payout. That is fixed as it is planned, since the early members of two lists

@@ -79,9 +79,15 @@ fn statements_are_encoded_as_documented() {
             Statement::Signed {
                 number: PlanNumber(4),
                 signatures: vec![proof],
-                timing: federation::planner::Timing { total_ms: 120, turn_ms: 45, verdict_ms: 10, list: 3 },
+                timing: federation::planner::Timing {
+                    total_ms: 120,
+                    turn_ms: 45,
+                    verdict_ms: 10,
+                    list: 3,
+                    taken_at: Timestamp(7),
+                },
             },
-            format!("0a 04 01 40{ee} 78 2d 0a 03"),
+            format!("0a 04 01 40{ee} 78 2d 0a 03 07"),
         ),
         (
             Statement::Chunk(Chunk { height: Height(9), outputs: vec![output] }),

@@ -200,21 +200,26 @@ fn pace(trip_ms: u16, timing: Timing) -> (u64, usize) {
 #[test]
 fn batches_close_a_measured_turn_apart_however_long_the_round_trip() {
     for (turn_ms, trip_ms) in [(100, 20), (100, 250), (150, 250)] {
-        let (gap_ms, _) = pace(trip_ms, Timing { total_ms: trip_ms, turn_ms, verdict_ms: 10, list: 0 });
+        let (gap_ms, _) =
+            pace(trip_ms, Timing { total_ms: trip_ms, turn_ms, verdict_ms: 10, ..Timing::default() });
         assert_eq!(gap_ms, u64::from(turn_ms), "with a round trip of {trip_ms} ms");
     }
 }
 
 #[test]
 fn a_queue_at_the_signers_puts_the_next_batches_off() {
-    let gap_ms = |total_ms| pace(100, Timing { total_ms, turn_ms: 100, verdict_ms: 10, list: 0 }).0;
+    let gap_ms =
+        |total_ms| pace(100, Timing { total_ms, turn_ms: 100, verdict_ms: 10, ..Timing::default() }).0;
     assert!(gap_ms(100) == 100 && gap_ms(350) > 100);
 }
 
 #[test]
 fn a_false_measure_queues_six_payouts_at_most_and_stops_none() {
     assert_eq!(pace(100, Timing::default()).1, 6);
-    assert_eq!(pace(100, Timing { total_ms: 999, turn_ms: u16::MAX, verdict_ms: u16::MAX, list: 0 }).0, 400);
+    assert_eq!(
+        pace(100, Timing { total_ms: 999, turn_ms: u16::MAX, verdict_ms: u16::MAX, ..Timing::default() }).0,
+        400
+    );
 }
 
 #[test]

@@ -199,7 +199,9 @@ impl Folder {
         let (term, mut tried) = (federation.term() + 1, (None, Instant::now()));
         loop {
             sleep(LOOK_EVERY).await;
-            let (stamp, began) = (stamp(&federation.cut_path(term)), Instant::now());
+            // This thread may also answer polls, and the genesis file's disk may hang.
+            let path = federation.cut_path(term);
+            let (stamp, began) = (blocking(move || Ok(stamp(&path))).await.unwrap_or(None), Instant::now());
             if stamp == tried.0 && (stamp.is_none() || began < tried.1) {
                 continue;
             }

@@ -2,7 +2,8 @@
 
 use super::signers::Signers;
 
-const BRING_BACK: &str = "Have their operators start those signers, and run `custody config check signer signer.toml`. Switch off no other.";
+const BRING_BACK: &str =
+    "Have their operators start those signers, and run `custody config check signer signer.toml`.";
 const TOP_UP: &str = "Top up the reserve: `custody account deposit --reserve` says how.";
 
 #[rustfmt::skip]
@@ -25,12 +26,13 @@ const ALL: &[(&str, &str, &str)] = &[
     ("coins_frozen", "Coins lie under a retired key", "Have a threshold of that key's former members run their signers until it is inherited."),
     ("pause_wanted", "Members want to pause", "Ask them why. If you agree, run `custody pause` on your signer's machine."),
     ("outflow_high", "Outflow is high", "See who is withdrawing, with `custody list withdrawals`. If it is theft, run `custody pause`."),
+    ("withdrawals_slow", "Withdrawals are slow", "Have the operators of the nodes that are named see to the cause. If none is, see whether the busiest accounts should ask so much."),
     ("transaction_stuck", "Transactions are stuck", "Start a sponsor, or pay its wallet. Anyone can do either. That cannot help a transaction that has no anchor output."),
     ("fee_rate_unknown", "The fee rate is unknown", "Each operator checks `estimatesmartfee 2` on its ledger node."),
     ("retirement_stalled", "A handover has stalled", "Keep the old signers running, and look at `custody list transactions`, the sponsors and the reserve."),
     ("deposits_stranded", "Late deposits cannot move", "Remove the cause if you can, and otherwise tell the payer. Withdrawals are not affected."),
     ("bequest_failed", "A retired key is not inherited", "Have the members that are named run their signers. It is tried again by itself."),
-    ("replicas_absent", "Replicas are missing", "Start those replicas, with their data folders, or mend the paths to them. Switch off no other."),
+    ("replicas_absent", "Replicas are missing", "Start those replicas, with their data folders, or mend the paths to them. Restart no other unless `custody may-leave --briefly` says yes."),
     ("history_at_risk", "Old log segments have too few copies", "Copy their files into the replicas' archives, from whoever has them. Until then, delete no archive and no data folder."),
     ("disk_unbounded", "Disks will fill up", "Read those nodes' logs. Mount the archive, or make room in it."),
     ("liquidity_short", "Free coins have run out", "It passes as blocks settle. Put off any rotation."),
@@ -42,6 +44,7 @@ const ALL: &[(&str, &str, &str)] = &[
     ("dealer_cheated", "A dealer has cheated", "Rotate it out, without delay."),
     ("ceremony_aborted", "The last ceremony aborted", "Bring back the members that it lacked, and propose again. No money is at risk."),
     ("members_absent", "Signers are missing", BRING_BACK),
+    ("nodes_slow", "Nodes are slow", "Have their operators see to the cause. Withdrawals would wait for them if others failed."),
     ("deposits_held", "Deposits are held", "Find out from the payers whose they are, and vote on `custody motion new release`."),
 ];
 
@@ -52,9 +55,10 @@ pub(super) fn of(code: &str, signers: &Signers) -> Option<(&'static str, String)
         return Some((title, advice.into()));
     }
     // It is no use to start a signer that runs.
-    let (remedies, is_any_missing) = signers.remedies();
-    Some(match is_any_missing {
-        true => (title, [&remedies[..], &[BRING_BACK]].concat().join(" ")),
-        false => (title, remedies.join(" ") + " Switch off no signer."),
-    })
+    let (mut advice, is_any_missing) = signers.remedies();
+    advice.extend(is_any_missing.then_some(BRING_BACK));
+    advice.extend(
+        signers.keys.iter().any(|key| key.summary.margin <= 0).then_some("Switch off no signer that runs."),
+    );
+    Some((title, advice.join(" ")))
 }

@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use client::api::{
     Alarm, Health,
     HealthLevel::{self, Critical, Healthy, Unknown, Warning},
-    Intake, KeyMargin, Replicas, Severity, SponsorState, SponsorWallet,
+    Intake, KeyMargin, Replicas, Severity,
 };
 use federation::withdrawals::Deferral;
 
-use super::doubt::Doubt;
+use super::{doubt::Doubt, slow};
+use crate::waits::Pace;
 
 /// With these alarms, some requests fail although their accounts could pay.
 const SELECTIVE: [&str; 2] = ["reserve_low", "liquidity_short"];
@@ -26,7 +27,10 @@ pub(crate) struct Evidence {
     /// The signers that run, and cannot sign.
     pub unable: BTreeSet<String>,
     pub replicas: Replicas,
-    pub sponsors: Vec<SponsorWallet>,
+    pub slow: BTreeSet<String>,
+    pub pace: Pace,
+    /// Whether none of the sponsors that the gateway watches has been able to help for a while.
+    pub lacks_a_sponsor: bool,
 }
 
 impl Evidence {
@@ -49,6 +53,8 @@ impl Evidence {
             signer_margin: margin.filter(|margin| self.doubt.is_none() || !self.doubt.lags && *margin < 0),
             unable_signers: self.unable.iter().filter(|name| missing.contains(name)).cloned().collect(),
             missing_signers: missing.into_iter().cloned().collect(),
+            slow_signers: self.slow.iter().cloned().collect(),
+            wait: self.pace.wait.clone(),
         }
     }
 
@@ -58,13 +64,12 @@ impl Evidence {
                 "Ask another gateway. If this lasts, run `custody config check gateway gateway.toml`.";
             (Unknown, "This gateway cannot tell", cause.into(), advice)
         };
-        let can_help = |sponsor: &SponsorWallet| sponsor.state == SponsorState::Ready;
         // It explains any stall, and says how to end it.
         if let Some(wait) = self.alarms.iter().find(|alarm| alarm.code == "replicas_waiting") {
             return (Critical, &wait.title, wait.message.clone(), &wait.advice);
         }
         match (self.alarms.first(), self.deferral, &self.shed) {
-            (Some(first), ..) if self.doubt.lags => match self.stall() {
+            (Some(first), ..) if first.code == "log_stalled" => match self.stall() {
                 Some(cause) => (Critical, &first.title, cause, &first.advice),
                 None => cannot_tell("It is catching up with the log, or cannot show that it has."),
             },
@@ -81,15 +86,16 @@ impl Evidence {
                 sentence(reason),
                 "Pay any shortfall into the reserve.",
             ),
+            (None, ..) if self.doubt.lags => cannot_tell("It is catching up with the log."),
             _ if self.replicas.margin < 0 => cannot_tell("It hears too few replicas vote."),
             (Some(first), ..) => (Warning, &first.title, first.message.clone(), &first.advice),
             (.., Some(reason)) => (
                 Warning,
                 "More is asked than can be served",
-                sentence(reason),
-                "Clients retry by themselves. If it lasts, see who is asking, with `custody list withdrawals`.",
+                sentence(reason) + &slow::accounts(&self.pace),
+                "Clients retry by themselves. If it lasts, see whether the busiest accounts should ask so much.",
             ),
-            _ if !self.sponsors.is_empty() && !self.sponsors.iter().any(can_help) => (
+            _ if self.lacks_a_sponsor => (
                 Warning,
                 "No sponsor is ready and funded",
                 "If fees rise, payouts may wait until they fall again.".into(),
@@ -123,6 +129,8 @@ impl Evidence {
         let some = selective.map(|alarm| alarm.message.clone()).or(self.shed.as_ref().map(sentence));
         if self.doubt.stalled_for.or(self.doubt.unconfirmed_for).is_some() {
             (Intake::TurnedAway, Some("Nothing is accepted without new, confirmed blocks.".into()))
+        } else if self.doubt.lags && self.pace.is_slow {
+            (Intake::SomeTurnedAway, Some("The log grows by fits and starts.".into()))
         } else if self.doubt.lags {
             (Intake::Unknown, None)
         } else if let Some(reason) = self.deferral {

@@ -5,20 +5,33 @@
 
 use std::{collections::BTreeSet, net::IpAddr};
 
-use client::api::{Leaving, Replica, Replicas, SwitchOff};
+use client::{
+    api::{Leaving, NodeProblem, Replica, Replicas, Severity, SwitchOff},
+    words::span,
+};
 use federation::{Card, State, genesis, governance::Action};
 
-use super::copies::Copies;
+use super::{alarms::MAX_REPLICA_IDLE_MS, copies::Copies, problem, slow};
 use crate::replicas::{ReplicaWatch, Seen};
 
 pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     let seen = watch.seen();
-    let (voting, needed) = (seen.iter().filter(|seen| seen.voting).count(), seen.len() - watch.max_faulty());
+    let needed = seen.len() - watch.max_faulty();
     let mut items: Vec<_> = seen.iter().map(|one| replica(one, &seen)).collect();
     for place in 0..items.len() {
         (items[place].switch_off, items[place].switch_off_reason) =
             switch_off(&[&items[place]], &items, needed);
     }
+    // While the log waits for slow replicas, none says that it votes. That is nothing against the others.
+    let limps =
+        items.iter().filter(|it| it.voting).count() < needed && items.iter().any(|it| it.slow.is_some());
+    for it in &mut items {
+        if limps && it.reachable && (it.slow.is_some() || it.idle_ms < MAX_REPLICA_IDLE_MS) {
+            (it.voting, it.idle_ms) = (true, 0);
+        }
+        it.problem = problem_of(it);
+    }
+    let voting = items.iter().filter(|it| it.voting).count();
     // Those that vote have just seen the log grow, whichever links are cut.
     let margin = margin(items.iter(), needed).max((voting as i32 - needed as i32).min(0));
     let copies = watch.copies();
@@ -33,6 +46,22 @@ pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
         voting: voting as u16,
         needed: needed as u16,
         margin,
+    }
+}
+
+fn problem_of(
+    Replica { reachable, voting, slow, idle_ms, waits_for, no_link_to, .. }: &Replica,
+) -> Option<NodeProblem> {
+    let idle = format!("no vote for {}", span(*idle_ms));
+    match slow {
+        _ if !reachable => problem(Severity::Critical, "unreachable", idle),
+        _ if !voting && !waits_for.is_empty() => {
+            problem(Severity::Warning, "not voting", format!("{idle}; waits for {}", waits_for.join(", ")))
+        }
+        Some(why) => problem(Severity::Warning, "slow", why),
+        _ if !voting => problem(Severity::Warning, "not voting", idle),
+        _ if no_link_to.is_empty() => None,
+        _ => problem(Severity::Warning, "lacks links", format!("no link to {}", no_link_to.join(", "))),
     }
 }
 
@@ -121,7 +150,8 @@ pub fn spare_beside(cuts: &[[&str; 2]], spare: i32) -> i32 {
 /// The answer for some of `all` the replicas together. None may go for good while the volume lists it.
 pub(crate) fn switch_off(these: &[&Replica], all: &[Replica], needed: usize) -> (SwitchOff, String) {
     let names = these.iter().map(|it| &*it.name).collect::<Vec<_>>().join(" and ");
-    let others = all.iter().filter(|it| these.iter().all(|leaver| leaver.name != it.name));
+    let others =
+        all.iter().filter(|it| it.slow.is_none() && these.iter().all(|leaver| leaver.name != it.name));
     match margin(others.clone(), needed) {
         ..0 => {
             let cuts = cut_links(others).into_iter();
@@ -150,7 +180,8 @@ fn is_cut(one: &Seen, other: &Seen) -> bool {
 
 /// All but whether it may be switched off.
 fn replica(seen: &Seen, all: &[Seen]) -> Replica {
-    let Seen { card, reachable, voting, idle, awaited, .. } = seen;
+    let Seen { card, reachable, voting, idle, awaited, late, delays: [disk_ms, late_ms], .. } = seen;
+    let parts = [("its disk is slow", *disk_ms), ("the other replicas find it late", *late_ms)];
     let cut_off = all.iter().filter(|other| other.card.key != card.key && is_cut(seen, other));
     Replica {
         name: card.name.clone(),
@@ -158,6 +189,8 @@ fn replica(seen: &Seen, all: &[Seen]) -> Replica {
         provider: card.provider.clone(),
         reachable: *reachable,
         voting: *voting,
+        slow: slow::cause(*late, parts).filter(|_| *reachable).map(slow::describe),
+        problem: None,
         idle_ms: if *voting { 0 } else { idle.as_millis() as u64 },
         waits_for: awaited.clone(),
         no_link_to: cut_off.map(|other| other.card.name.clone()).collect(),

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use client::api::{NodeProblem, Severity};
 use federation::{
-    Amount, Epoch, Key, State,
+    Amount, Card, Epoch, Key, State,
     bequests::KeyState,
     books::{Books, Tally},
     ceremony::AbortReason,
@@ -21,6 +22,15 @@ pub(super) fn still_needed(state: &State, identity: &Key) -> Option<String> {
     (!epochs.is_empty()).then(|| {
         format!("The active committee has yet to inherit its keys of these epochs: {}.", epochs.join(", "))
     })
+}
+
+/// A former member answers no poll, so only a bequest can show that it is gone.
+pub(super) fn problem(state: &State, card: &Card) -> Option<NodeProblem> {
+    let failures = state.failed_bequests(state.to_bequeath(&card.identity).next()?);
+    match failures.filter(|it| it.reason == AbortReason::TooFewDealers && it.failed.contains(&card.name)) {
+        Some(_) => super::problem(Severity::Critical, "absent", "the last bequest failed for lack of it"),
+        None => super::problem(Severity::Warning, "awaited", "it must run until its key is inherited"),
+    }
 }
 
 /// The message of the alarm `coins_frozen`. Anyone can pay an old address, so held money counts only beyond the reserve.

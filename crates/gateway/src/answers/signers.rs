@@ -6,15 +6,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use client::api::{KeyMargin, Trouble};
+use client::api::{
+    KeyMargin, NodeProblem,
+    Severity::{Critical, Warning},
+    Trouble,
+};
 use federation::{Card, Epoch, Key, State, epochs::EpochRecord};
 use follower::roll_call::Roll;
+
+use super::{problem, retired, slow};
+
+/// Tips differ by a block or two merely because reports are not made at the same moment.
+const TIP_SLACK_BLOCKS: u64 = 3;
 
 /// Every key that has not retired, oldest first.
 pub(crate) struct Signers {
     pub keys: Vec<Standing>,
     /// A sentence, if the members' ledger nodes disagree on the next block.
     split: Option<String>,
+    roll: Roll,
 }
 
 /// One key.
@@ -28,15 +38,19 @@ pub(crate) struct Seat {
     identity: Key,
     name: String,
     pub trouble: Option<Trouble>,
+    /// Why it is slow, if it is that and has no trouble.
+    pub slow: Option<String>,
+    /// Whether it has just shown that it keeps up.
     is_running: bool,
-    /// The seats that cannot ask it to sign.
+    /// The seats that it says cannot ask it to sign, and those of them that have since shown that they run. The rest may have died.
     unlinked: Vec<usize>,
+    cut: Vec<usize>,
 }
 
 impl Signers {
-    pub fn new(state: &State, roll: &Roll) -> Self {
-        let keys = state.unretired_epochs().map(|record| Standing::new(state, record, roll)).collect();
-        Self { keys, split: split(state) }
+    pub fn new(state: &State, roll: Roll) -> Self {
+        let keys = state.unretired_epochs().map(|record| Standing::new(state, record, &roll)).collect();
+        Self { keys, split: split(state), roll }
     }
 
     pub fn margins(&self) -> Vec<KeyMargin> {
@@ -54,6 +68,44 @@ impl Signers {
         seats.filter(|seat| seat.trouble.is_some_and(&test)).map(|seat| seat.name.clone()).collect()
     }
 
+    /// The names of those that are slow, with any key, and why.
+    pub fn slow(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.keys.iter().flat_map(|key| &key.seats).filter_map(|it| Some((&it.name, it.slow.as_ref()?)))
+    }
+
+    /// What is most wrong with a signer that is needed.
+    pub fn problem(&self, state: &State, card: &Card) -> Option<NodeProblem> {
+        let identity = &card.identity;
+        let Some((key, seat)) = self.seats_of(identity).min_by_key(|(_, seat)| seat.is_able()) else {
+            return problem(Critical, "absent", "")
+                .filter(|_| self.roll.silent.contains(identity))
+                .or_else(|| retired::problem(state, card));
+        };
+        let cut = Vec::from_iter(key.unlinked_from(seat).map(String::as_str)).join(", ");
+        let lag = state.heard(identity).map_or(0, |it| state.tip().since(it.report.observation.tip));
+        let cannot_sign = |why| problem(Critical, "CANNOT SIGN", why);
+        match (seat.trouble, &seat.slow) {
+            (Some(Trouble::Absent), _) => problem(Critical, "absent", ""),
+            (Some(Trouble::StateDiffers), _) => problem(Critical, "STATE DIFFERS", ""),
+            _ if seat.is_coming() && is_held_up(&key.seats, key.summary.threshold) => {
+                problem(Warning, "waiting", "it runs, but posts nothing until enough signers do")
+            }
+            (Some(Trouble::Starting), _) => problem(Warning, "catching up", ""),
+            (Some(Trouble::Unreported), _) => {
+                problem(Warning, "no report", "it runs, but the log has not heard from it")
+            }
+            (Some(Trouble::Unproven), _) => problem(Warning, "share unproven", ""),
+            (Some(Trouble::NoShare), _) => cannot_sign("it lacks its share"),
+            (Some(Trouble::Unreached), _) => cannot_sign("its peers do not reach it"),
+            (Some(Trouble::Ledger), _) => cannot_sign("its Bitcoin node is down, behind or on another chain"),
+            (Some(Trouble::Other), _) => cannot_sign("its log says why"),
+            (_, Some(why)) => problem(Warning, "slow", why),
+            _ if self.roll.overdue.contains(identity) => problem(Warning, "not answering", ""),
+            _ if !cut.is_empty() => problem(Warning, "lacks links", format!("no link from {cut}")),
+            _ => problem(Warning, &format!("{lag} blocks behind"), "").filter(|_| lag > TIP_SLACK_BLOCKS),
+        }
+    }
+
     /// What is wrong with this key, after the words `what`. None if nothing lowers its margin.
     pub fn explain(&self, key: &Standing, what: &str) -> Option<String> {
         let KeyMargin { epoch, missing, .. } = &key.summary;
@@ -62,6 +114,7 @@ impl Signers {
         let mut text = (!lacks.is_empty()).then(|| format!("Epoch {epoch} {what} {}.", lacks.join(", ")))?;
         for (trouble, but) in [
             (Trouble::Starting, "have not caught up with the log"),
+            (Trouble::Unreported, "have not reported on the log"),
             (Trouble::NoShare, "lack their shares"),
             (Trouble::Unreached, "most of the others do not reach them"),
             (Trouble::Ledger, "their Bitcoin nodes are down, behind or on another chain"),
@@ -71,7 +124,7 @@ impl Signers {
                 text.extend(self.split.as_deref().filter(|_| trouble == Trouble::Ledger));
             }
         }
-        text.extend(key.has_costly_cuts().then(|| key.cuts()));
+        text.extend(key.has_costly_cuts().then(|| key.cuts(|seat| &seat.cut)));
         Some(text)
     }
 
@@ -95,13 +148,16 @@ impl Standing {
         let seats: Vec<_> =
             committee.members.iter().map(|card| Seat::new(state, record, card, roll)).collect();
         let missing: Vec<_> = seats.iter().filter(|it| !it.is_able()).map(|it| it.name.clone()).collect();
+        // Those that start cannot catch up without a threshold, and then will.
+        let is_held_up = is_held_up(&seats, committee.threshold);
+        let counts = |seat: &Seat| seat.is_able() || is_held_up && seat.is_coming();
         let summary = KeyMargin {
             epoch: record.epoch,
             state: state.epoch_state(record),
             members: seats.len() as u16,
             threshold: committee.threshold,
             able: (seats.len() - missing.len()) as u16,
-            margin: margin(&seats, committee.threshold, Seat::is_able),
+            margin: margin(&seats, committee.threshold, counts, |seat| &seat.cut),
             missing,
         };
         Self { summary, seats }
@@ -113,26 +169,29 @@ impl Standing {
 
     /// The margin that is sure to be left without this member.
     pub fn margin_without(&self, leaver: &Key) -> i32 {
-        margin(&self.seats, self.summary.threshold, |it| {
-            it.is_able() && it.is_running && it.identity != *leaver
-        })
+        let counts = |it: &Seat| it.is_able() && it.is_running && it.identity != *leaver;
+        margin(&self.seats, self.summary.threshold, counts, |seat| &seat.unlinked)
     }
 
     /// Why that may be less than the count of able members suggests. Each sentence begins with a space.
     pub fn doubts(&self) -> String {
         let unheard = self.names(|it| it.is_able() && !it.is_running);
         let unheard = unheard.map(|names| format!(" These have not just shown that they keep up: {names}."));
-        unheard.unwrap_or_default() + &self.cuts()
+        unheard.unwrap_or_default() + &self.cuts(|seat| &seat.unlinked)
     }
 
     /// The able members that cannot ask this one to sign.
     pub fn unlinked_from<'a>(&'a self, seat: &'a Seat) -> impl Iterator<Item = &'a String> {
-        seat.unlinked.iter().map(|at| &self.seats[*at]).filter(|it| it.is_able()).map(|it| &it.name)
+        self.able_among(&seat.cut)
     }
 
-    fn cuts(&self) -> String {
+    fn able_among<'a>(&'a self, places: &'a [usize]) -> impl Iterator<Item = &'a String> {
+        places.iter().map(|at| &self.seats[*at]).filter(|it| it.is_able()).map(|it| &it.name)
+    }
+
+    fn cuts(&self, of: fn(&Seat) -> &[usize]) -> String {
         let sentence = |seat: &Seat| {
-            let from: Vec<_> = self.unlinked_from(seat).map(String::as_str).collect();
+            let from: Vec<_> = self.able_among(of(seat)).map(String::as_str).collect();
             (!from.is_empty()).then(|| format!(" {} has no link from {}.", seat.name, from.join(", ")))
         };
         self.seats.iter().filter(|it| it.is_able()).filter_map(sentence).collect()
@@ -155,6 +214,10 @@ impl Seat {
         let said = report.map(|report| report.troubles(record.epoch)).unwrap_or_default();
         let unlinked: Vec<_> =
             said.unlinked.iter().map(|seat| usize::from(seat.0)).filter(|at| *at < members.len()).collect();
+        let earlier = roll.earlier.get(&identity).map(|it| it.troubles(record.epoch)).unwrap_or_default();
+        let earlier = earlier.unlinked.intersection(&said.unlinked).map(|seat| usize::from(seat.0));
+        let cut =
+            earlier.filter(|at| members.get(*at).is_some_and(|it| roll.answers(&it.identity))).collect();
         // It counted every peer that the log calls present, and so those that have just died.
         let is_unreached = || {
             let runs = |card: &&Card| roll.running.contains(&card.identity) || card.identity == identity;
@@ -165,26 +228,37 @@ impl Seat {
             () if roll.silent.contains(&identity) => Some(Trouble::Absent),
             () if state.differs(&identity) => Some(Trouble::StateDiffers),
             () if roll.starting.contains(&identity) => Some(Trouble::Starting),
+            () if !state.is_present(&identity) && roll.answers(&identity) => Some(Trouble::Unreported),
             () if !state.is_present(&identity) => Some(Trouble::Absent),
             () if !has_proven(state, record, &identity) => Some(Trouble::Unproven),
-            () if report.is_some_and(|report| !report.unable.contains(&record.epoch)) => None,
+            () if report.is_some_and(|report| !report.cannot_sign(record.epoch)) => None,
             () if said.lacks_share => Some(Trouble::NoShare),
             () if said.has_ledger_fault => Some(Trouble::Ledger),
             () if unlinked.is_empty() => Some(Trouble::Other),
             () => is_unreached().then_some(Trouble::Unreached),
         };
-        Self {
-            identity,
-            name: card.name.clone(),
-            trouble,
-            is_running: roll.running.contains(&identity),
-            unlinked,
-        }
+        let [ledger_ms, disk_ms] = report.map(|it| it.delays()).unwrap_or_default();
+        let parts = [("its Bitcoin node is slow", ledger_ms), ("its disk is slow", disk_ms)];
+        let behind = || roll.behind.contains(&identity).then(|| "it is seconds behind the log".into());
+        let slow = slow::cause(roll.slow.get(&identity).copied(), parts).map(slow::describe).or_else(behind);
+        let is_running = roll.running.contains(&identity) && slow.is_none();
+        let slow = slow.filter(|_| trouble.is_none());
+        Self { identity, name: card.name.clone(), trouble, slow, is_running, unlinked, cut }
     }
 
     pub fn is_able(&self) -> bool {
         self.trouble.is_none()
     }
+
+    /// Whether it runs, and lacks only the log.
+    fn is_coming(&self) -> bool {
+        matches!(self.trouble, Some(Trouble::Starting | Trouble::Unreported))
+    }
+}
+
+/// Whether too few of these run to confirm the log.
+fn is_held_up(seats: &[Seat], threshold: u16) -> bool {
+    seats.iter().filter(|seat| seat.trouble != Some(Trouble::Absent)).count() < threshold.into()
 }
 
 pub(super) fn has_proven(state: &State, record: &EpochRecord, identity: &Key) -> bool {
@@ -194,11 +268,16 @@ pub(super) fn has_proven(state: &State, record: &EpochRecord, identity: &Key) ->
 
 /// How many of the seats that `count` may fail. A signature needs one member with links to a threshold, itself included. That is
 /// so after any k failures if more than k members each have k links to spare. A liar can deny only the links to itself.
-fn margin(seats: &[Seat], threshold: u16, counts: impl Fn(&Seat) -> bool) -> i32 {
+fn margin(
+    seats: &[Seat],
+    threshold: u16,
+    counts: impl Fn(&Seat) -> bool,
+    cuts: fn(&Seat) -> &[usize],
+) -> i32 {
     let counted = || seats.iter().filter(|seat| counts(seat));
     let plain = counted().count() as i32 - i32::from(threshold);
     let mut spare: Vec<_> = seats.iter().map(|seat| counts(seat).then_some(plain)).collect();
-    for at in counted().flat_map(|seat| &seat.unlinked) {
+    for at in counted().flat_map(cuts) {
         spare[*at] = spare[*at].map(|links| links - 1);
     }
     let mut spare: Vec<i32> = spare.into_iter().flatten().collect();
@@ -232,10 +311,12 @@ mod tests {
             identity: Key([number as u8; 32]),
             name: String::new(),
             trouble: down.contains(&number).then_some(Trouble::Absent),
+            slow: None,
             is_running: true,
+            cut: Vec::new(),
             unlinked: ends().filter(|(own, _)| *own == number).map(|(_, other)| other - 1).collect(),
         };
-        margin(&Vec::from_iter((1..=7).map(seat)), 5, Seat::is_able)
+        margin(&Vec::from_iter((1..=7).map(seat)), 5, Seat::is_able, |seat| &seat.unlinked)
     }
 
     #[test]

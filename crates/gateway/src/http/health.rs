@@ -57,9 +57,9 @@ pub(super) async fn overview(State(gateway): State<Shared>) -> Json<Overview> {
             alarm.message = evidence.doubt.who_fails_to_confirm(&newest).unwrap_or_default();
         }
         let health = evidence.health();
-        let Evidence { alarms, doubt, replicas, sponsors, .. } = evidence;
+        let (Evidence { alarms, doubt, replicas, .. }, sponsors) = (evidence, gateway.sponsor_watch.seen());
         let known = (view.started || state.active().is_some() && view.is_confirmed()).then(|| {
-            let waits = gateway.waits.lock().show(state, caught_up);
+            let waits = gateway.waits.lock().show(state, caught_up, Instant::now());
             known(view, &doubt, &gateway.signers(state), &replicas, waits)
         });
         let (federation_id, position) = (*state.id(), view.named(state.position()));
@@ -75,15 +75,17 @@ fn evidence(
     signers: &Signers,
     doubt: Doubt,
 ) -> Evidence {
-    let replicas = gateway.replicas();
+    let (replicas, pace) = (gateway.replicas(), gateway.waits.lock().pace());
     Evidence {
-        alarms: alarms::raised(state, signers, &replicas, &doubt, view.started),
+        alarms: alarms::raised(state, signers, &replicas, &doubt, &pace, view.started),
         doubt,
         deferral: state.deferral(),
         shed: gateway.recent_shed(),
         keys: signers.margins(),
         unable: signers.troubled(|trouble| trouble != Trouble::Absent),
         replicas,
-        sponsors: gateway.sponsor_watch.seen(),
+        slow: signers.slow().map(|(name, _)| name.clone()).collect(),
+        pace,
+        lacks_a_sponsor: gateway.sponsor_watch.lacks_one(),
     }
 }

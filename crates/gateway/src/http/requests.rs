@@ -4,9 +4,31 @@ use std::time::Instant;
 
 use axum::Json;
 use client::api::{Accepted, Problem, RequestKind, SignedRequest};
+use federation::{Key, RequestId};
 
 use super::{Shared, policies};
 use crate::gauges;
+
+/// One try of a withdrawal, as the [waits](crate::waits) see it. It ends when this is dropped, as when its client hangs up.
+struct Attempt<'a> {
+    gateway: &'a Shared,
+    request: (Key, RequestId),
+    turned_away: Option<Instant>,
+}
+
+impl<'a> Attempt<'a> {
+    fn new(gateway: &'a Shared, request: &SignedRequest, now: Instant) -> Self {
+        let request = (request.account, request.id);
+        gateway.waits.lock().arrived(request, now);
+        Self { gateway, request, turned_away: None }
+    }
+}
+
+impl Drop for Attempt<'_> {
+    fn drop(&mut self) {
+        self.gateway.waits.lock().left(&self.request, self.turned_away);
+    }
+}
 
 pub(super) async fn decide(
     gateway: &Shared,
@@ -14,7 +36,14 @@ pub(super) async fn decide(
     kind: RequestKind,
 ) -> Result<Json<Accepted>, Problem> {
     let arrived = Instant::now();
+    let mut attempt = (kind == RequestKind::Withdrawal).then(|| Attempt::new(gateway, request, arrived));
     let mut answer = gateway.submit(request, kind).await;
+    if let (Some(attempt), Err(problem)) = (&mut attempt, &answer)
+        && (problem.is_shed()
+            || matches!(&*problem.code, "catching_up" | "undecided" | "awaiting_signatures"))
+    {
+        attempt.turned_away = Some(Instant::now());
+    }
     if let (Err(problem), Some(order)) = (&mut answer, request.terms.as_ref().and_then(|terms| terms.order))
         && problem.code == "order_used"
     {

@@ -56,7 +56,15 @@ impl Gateway {
             let hash = hash_at(*time);
             let events = self.state.apply(&hash, *time, federation::volume::size_of(bytes), &entries);
             let state = Arc::new(self.state.clone());
-            let update = Update { state, hash, events, caught_up: true, synced: None, confirmed: true };
+            let update = Update {
+                state,
+                hash,
+                events,
+                timings: Vec::new(),
+                caught_up: true,
+                synced: None,
+                confirmed: true,
+            };
             self.index.take(&update).unwrap();
         }
         assert_eq!(self.state.books(), world.state.books());
@@ -187,7 +195,15 @@ fn older_dust_is_found_in_the_index_or_presumed_within_a_bound_or_else_given_as_
         (Arc::new(gateway.state.clone()), vec![Event::DepositHeld { deposit, reason: recorded.reason }]);
     gateway
         .index
-        .take(&Update { state, hash: [1; 32], events, caught_up: true, synced: None, confirmed: true })
+        .take(&Update {
+            state,
+            hash: [1; 32],
+            events,
+            timings: Vec::new(),
+            caught_up: true,
+            synced: None,
+            confirmed: true,
+        })
         .unwrap();
     assert_eq!(ask(&gateway, 257), (2, true, 0));
 }
@@ -384,7 +400,11 @@ fn after_a_restart_a_passed_payout_waits_only_if_the_ledger_never_took_it() {
         world.vote(Action::Pass { txid });
         world.report();
         let View { state, index, .. } = Gateway::whole(&world).view(&world);
-        assert_eq!(WaitHistory::resume(&state, &index).show(&state, true).waiting, u64::from(!is_taken));
+        let now = std::time::Instant::now();
+        assert_eq!(
+            WaitHistory::resume(&state, &index, now).show(&state, true, now).waiting,
+            u64::from(!is_taken)
+        );
     }
 }
 

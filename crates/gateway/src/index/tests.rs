@@ -17,7 +17,7 @@ const PER_BLOCK: u64 = 3;
 
 static STATE: LazyLock<Arc<State>> = LazyLock::new(|| crate::testing::state(0, &[]));
 
-fn request(sequence: u64) -> Request {
+pub(crate) fn request(sequence: u64) -> Request {
     let (account, id) = (Key([0xff; 32]), RequestId::new(Timestamp(sequence), [0xff; 10]));
     Request {
         account,
@@ -29,7 +29,7 @@ fn request(sequence: u64) -> Request {
     }
 }
 
-fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
+pub(crate) fn payout(sequences: std::ops::Range<u64>) -> Arc<Planned> {
     let payment = |number| {
         let Request { amount, script, .. } = request(number);
         Payment { sequence: Sequence(number), amount, script }

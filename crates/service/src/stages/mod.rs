@@ -7,6 +7,7 @@
 //! decided by one. A process that has not installed its [`Probes`](crate::Probes) keeps none.
 
 mod book;
+mod delays;
 mod machine;
 mod points;
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::book::Book;
 pub use self::{
+    delays::Part,
     machine::Machine,
     points::{Point, STAGES},
 };

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use federation::Statement;
-use service::stages::{Point, stamp, tag};
+use federation::{PlanNumber, State, Statement, Timestamp};
+use service::stages::{Part, Point, stamp, tag};
 
 use crate::{
-    Action, Call, Done, Input, Job, Lane, LinkId, Reply, SessionId, Subject,
+    Action, Call, Done, Inability, Input, Job, Lane, LinkId, Reply, SessionId, Subject,
     ledger::{Answer, Question},
 };
 
@@ -19,9 +19,28 @@ pub(super) struct Stamps {
     links: BTreeMap<LinkId, (u64, Lane)>,
     /// Who has last answered in each of our newest sessions.
     last: BTreeMap<SessionId, u64>,
+    /// When our node first said that it had each of the newest transactions.
+    taken: BTreeMap<PlanNumber, Timestamp>,
 }
 
 impl Stamps {
+    /// Adds what operators are told of our timing. A node that is down or has strayed is not merely slow.
+    pub fn annotate(&self, statement: &mut Statement, state: &State, ledger_fault: Option<Inability>) {
+        match statement {
+            Statement::Signed { number, timing, .. } => {
+                timing.taken_at = self.taken.get(number).copied().unwrap_or_default()
+            }
+            Statement::Report(report) => {
+                let is_sound = !matches!(ledger_fault, Some(Inability::LedgerDown | Inability::OtherChain));
+                let delays = [Part::Bitcoin.delay_ms() * u16::from(is_sound), Part::Disk.delay_ms()];
+                // Their makers' nodes may be so slow that the log hears of them from the reports first.
+                let unposted = state.vault().unsigned_payouts().map(|flight| flight.planned.number);
+                report.add_timing(delays, unposted.filter_map(|it| Some((it, *self.taken.get(&it)?))));
+            }
+            _ => {}
+        }
+    }
+
     pub fn input(&mut self, input: &Input) {
         match input {
             Input::Dialled { link, peer, lane } | Input::Accepted { link, peer, lane } => {
@@ -42,7 +61,13 @@ impl Stamps {
             Input::Done(Done::Finished { session, signatures: Ok(_), .. }) => {
                 stamp(Point::Signed, session.0, 0)
             }
-            Input::Ledger(Answer::Submit(number, Ok(()))) => stamp(Point::Taken, number.0, 0),
+            Input::Ledger(Answer::Submit(number, Ok(()))) => {
+                stamp(Point::Taken, number.0, 0);
+                self.taken.entry(*number).or_insert(Timestamp(service::now_ms()));
+                if self.taken.len() > KEPT_SESSIONS {
+                    self.taken.pop_first();
+                }
+            }
             _ => {}
         }
     }

@@ -36,5 +36,5 @@ fn show(probes: &Probes, why_not: Option<String>) {
     }
     gauges::ready(ready);
     probes.explain(why_not.unwrap_or_default() + "\n");
-    probes.set_ready(ready);
+    probes.set_ready_for(ready.then_some(Duration::MAX));
 }

@@ -41,7 +41,7 @@ impl Server {
         let _context = server.runtime.as_ref().map(Runtime::enter);
         let listener = service::bind(config.listen)?;
         tracing::info!(listen = %config.listen, height = node.tip().1, "the ledger is up");
-        probes.set_ready(true);
+        probes.set_ready_for(Some(std::time::Duration::MAX));
         match &config.provider {
             Some(provider) => uplink::start(&node, provider)?,
             None => drop(tokio::spawn(schedule::mine(node.clone(), config.block_timing))),

@@ -40,16 +40,19 @@ fn after(change: impl FnOnce(&mut Evidence)) -> Health {
             needed: 3,
             margin: 1,
         },
-        sponsors: Vec::new(),
+        slow: BTreeSet::new(),
+        pace: Pace::default(),
+        lacks_a_sponsor: false,
     };
     change(&mut it);
-    let raised = alarms::raised(&testing::state(0, &[]), &no_signers(), &it.replicas, &it.doubt, false);
+    let raised =
+        alarms::raised(&testing::state(0, &[]), &no_signers(), &it.replicas, &it.doubt, &it.pace, false);
     it.alarms.splice(..0, raised);
     it.health()
 }
 
 fn no_signers() -> Signers {
-    Signers::new(&testing::state(0, &[]), &Default::default())
+    Signers::new(&testing::state(0, &[]), Default::default())
 }
 
 fn gist(health: Health) -> (HealthLevel, Intake, Option<i32>) {
@@ -86,11 +89,31 @@ fn whatever_turns_requests_away_shows_even_without_an_alarm() {
 }
 
 #[test]
+fn slow_replicas_explain_a_lag_and_no_stall() {
+    let limping = |it: &mut Evidence| {
+        let b1 = serde_json::json!({
+            "name": "b1", "address": "", "reachable": true, "voting": true, "slow": "its disk is slow, by up to 2 s",
+            "idle_ms": 0, "waits_for": [], "no_link_to": [], "switch_off": "no", "switch_off_reason": "",
+        });
+        (it.replicas.items, it.doubt.lags) = (vec![serde_json::from_value(b1).unwrap()], true);
+    };
+    let slow = after(limping);
+    assert_eq!((slow.level, &*slow.cause), (Warning, "Slow replicas: b1 (its disk is slow)."));
+    let stalled = after(|it| {
+        limping(it);
+        it.doubt.stalled_for = A_WHILE;
+    });
+    assert_eq!(stalled.level, Critical);
+}
+
+#[test]
 fn founders_are_not_told_to_fill_a_reserve_that_has_no_address() {
     let health = after(|it| {
         let state = testing::state(0, &[(Key([1; 32]), 1_000)]);
-        (it.alarms, it.deferral) =
-            (alarms::raised(&state, &no_signers(), &it.replicas, &it.doubt, true), state.deferral());
+        (it.alarms, it.deferral) = (
+            alarms::raised(&state, &no_signers(), &it.replicas, &it.doubt, &it.pace, true),
+            state.deferral(),
+        );
         assert_eq!(it.alarms[0].code, "reserve_low");
     });
     assert_eq!(health.title, "Being founded");
@@ -108,7 +131,9 @@ fn the_margin_is_that_of_the_weakest_key() {
 fn every_alarm_says_what_to_do() {
     after(|it| {
         let state = testing::state(0, &[]);
-        for (code, ..) in alarms::check(&state, &state.books(), &no_signers(), &it.replicas, &it.doubt) {
+        for (code, ..) in
+            alarms::check(&state, &state.books(), &no_signers(), &it.replicas, &it.doubt, &it.pace)
+        {
             assert!(advice::of(code, &no_signers()).is_some(), "{code} has no row in advice.rs");
         }
     });

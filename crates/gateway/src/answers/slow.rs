@@ -1,0 +1,57 @@
+//! Why withdrawals are slow: the stage that holds them up, and the nodes or the accounts that do.
+//!
+//! A node is named only by this gateway's own timing of its answers, or by its own word. So a liar can blame only itself.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use client::{
+    api::Replicas,
+    words::{delay, names},
+};
+
+use super::signers::Signers;
+use crate::waits::Pace;
+
+/// What makes a node slow, each with the delay that has been seen, or 0. Stops hold up all else, so they come first.
+pub(super) fn cause(late: Option<Duration>, others: [(&'static str, u16); 2]) -> Option<(&'static str, u64)> {
+    let late = ("it keeps stopping, or its link is slow", late.map_or(0, |it| it.as_millis() as u64));
+    [late].into_iter().chain(others.map(|(what, ms)| (what, ms.into()))).find(|(_, ms)| *ms > 0)
+}
+
+pub(super) fn describe((what, ms): (&str, u64)) -> String {
+    format!("{what}, by up to {}", delay(ms))
+}
+
+/// The message of the alarm `nodes_slow`. Nodes with one cause share a sentence.
+pub(super) fn nodes(signers: &Signers, replicas: &Replicas) -> Option<String> {
+    let signers = signers.slow().map(|(name, why)| ("signers", name, why));
+    let replicas = replicas.items.iter().filter_map(|it| Some(("replicas", &it.name, it.slow.as_ref()?)));
+    let mut alike = BTreeMap::<_, Vec<String>>::new();
+    for (kind, name, why) in signers.chain(replicas) {
+        let group = alike.entry((kind, why.split(", by ").next())).or_default();
+        group.extend(Some(name.clone()).filter(|it| !group.contains(it)));
+    }
+    let say = |((kind, why), who): ((&str, Option<&str>), Vec<_>)| {
+        format!("Slow {kind}: {} ({}).", names(&who), why.unwrap_or_default())
+    };
+    super::sentences(alike.into_iter().map(say))
+}
+
+/// The message of the alarm `withdrawals_slow`, given that of `nodes_slow`.
+pub(super) fn withdrawals(pace: &Pace, nodes: Option<&str>) -> Option<String> {
+    let wait = pace.wait.as_ref().filter(|_| pace.is_slow)?;
+    let who =
+        nodes.map_or_else(|| format!("No node is slower than the others.{}", accounts(pace)), Into::into);
+    Some(format!("Withdrawals wait: {wait}. {who}"))
+}
+
+/// A sentence on who asks most, after a space, if anyone does.
+pub(super) fn accounts(Pace { wait, busiest, .. }: &Pace) -> String {
+    let all = wait.as_ref().map_or(0, |it| it.count + it.overdue);
+    let each = Vec::from_iter(busiest.iter().map(|(account, count)| format!("{account} has {count}")));
+    if each.is_empty() {
+        String::new()
+    } else {
+        format!(" Of the last {all} withdrawals, {}.", each.join(", "))
+    }
+}
