@@ -113,7 +113,12 @@ impl Consensus {
         }
     }
 
-    /// Proposes our block to this replica.
+    pub fn broadcast(&self, block: &Hash) {
+        (0..self.keys.len())
+            .filter(|place| *place != self.me)
+            .for_each(|place| self.send_outline(place, block));
+    }
+
     pub fn send_outline(&self, place: usize, block: &Hash) {
         let Some(body) = lock(&self.bodies).get(block) else { return };
         let pace = Duration::from_millis(self.node.config.timing().pace_ms);

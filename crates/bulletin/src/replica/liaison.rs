@@ -33,6 +33,8 @@ pub(super) struct Liaison<'a, S> {
     beat_at: Instant,
     /// The last term whose end we have told the operator of.
     told_term: u64,
+    /// The newest view whose block we have passed on.
+    passed_view: u64,
     /// When the others last found us on time.
     sound_at: Instant,
 }
@@ -56,6 +58,7 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
             situation,
             beat_at: now,
             told_term: 0,
+            passed_view: 0,
             sound_at: now,
         }
     }
@@ -114,6 +117,20 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
         }
     }
 
+    /// A leader that is lost has sent its last blocks only to some. Whoever lacks one that has a quorum stays a view behind, and
+    /// votes to give up count only within one view. So those blocks travel during the patience.
+    fn pass_on(&mut self) {
+        let votes = lock(&self.consensus.votes).clone();
+        for vote in votes {
+            if let Vote::Notarize(it) = vote
+                && it.view().get() > self.passed_view
+            {
+                self.passed_view = it.view().get();
+                self.consensus.broadcast(&it.proposal.payload.0);
+            }
+        }
+    }
+
     fn look(&mut self) {
         let (Consensus { node, rota, lookout, .. }, now) = (self.consensus, self.consensus.now());
         let (term, rest) = (*rota.term.borrow(), node.admission.rest());
@@ -136,6 +153,9 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
         if let Some(cause) = verdict.filter(|_| self.told_term < term) {
             self.told_term = term;
             tracing::info!(term, leader = name(term), ?cause, "giving the term up");
+        }
+        if lock(lookout).doubts_the_leader() {
+            self.pass_on();
         }
         let beats = lock(lookout).beats(now);
         if let Some(beats) = beats {

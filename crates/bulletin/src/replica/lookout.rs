@@ -9,7 +9,7 @@
 //! back, and costs the leader our votes. An objection can, so one voter's hiccup costs nothing more than its length. We object
 //! when half of our patience is over, so that the objections travel during the other half.
 //!
-//! The others make way for the first replica in the list once that has long been without fault.
+//! The others make way for the first replica in the list once that has been without fault for far longer than it was late.
 
 use std::time::Duration;
 
@@ -42,11 +42,12 @@ const RECOVERY_BLOCKS: u32 = 32;
 /// A lost disk may have proposed in this many terms after that of the newest certificate, and a second proposal would get the
 /// replica banned.
 const SILENT_TERMS: u64 = 2;
-/// For how long the first replica must be without fault to get its place back, if it has never failed as a leader.
-const NEWCOMERS_PROBATION: Duration = Duration::from_secs(2);
-/// The same after its first failure. Each further one doubles that, until it has been without fault for twice the longest.
-const FIRST_PROBATION: Duration = Duration::from_secs(60);
-const LONGEST_PROBATION: Duration = Duration::from_secs(3_600);
+/// The first replica gets its place back once it has been without fault for [`FADE`] times as long as it was late, within these
+/// bounds. So a wrong verdict is soon undone, and a flapping leader stays out.
+const LEAST_PROBATION: Duration = Duration::from_secs(2);
+const LONGEST_PROBATION: Duration = Duration::from_secs(60);
+/// That doubles with each further failure, unless it has led for this long in between. Nor does it grow beyond this.
+const PARDON_AFTER: Duration = Duration::from_secs(3_600);
 
 #[derive(Clone)]
 struct Peer {
@@ -122,9 +123,9 @@ pub(super) struct Lookout {
     final_blocks: u32,
     /// The first term that we may lead.
     first_term: u64,
-    /// Since when the first replica has been without fault, and how long that must last before we make way for it.
-    sound_since: Instant,
-    probation: Duration,
+    /// From when we make way for the first replica, and how often it has lately failed as the leader.
+    fit_at: Instant,
+    failures: u32,
 }
 
 impl Lookout {
@@ -151,8 +152,8 @@ impl Lookout {
             is_overdue: false,
             overdue_terms: 0,
             final_blocks: 0,
-            sound_since: now,
-            probation: NEWCOMERS_PROBATION,
+            fit_at: now + LEAST_PROBATION,
+            failures: 0,
             first_term: if floor == 0 { 0 } else { term_of(floor) + SILENT_TERMS + 1 },
         }
     }
@@ -203,7 +204,7 @@ impl Lookout {
         let (leader, limit) = (leader_of(self.term, self.max_faulty), self.block_limit());
         let (patience, echo_limit) = (self.patience(), self.echo_limit());
         let overdue_by = |place| self.overdue_by(place, patience, echo_limit, now);
-        let is_doubted = !overdue_by(leader).is_zero();
+        let (is_doubted, first_is_late_by) = (!overdue_by(leader).is_zero(), overdue_by(0));
         let late = (0..self.peers.len()).filter(|place| overdue_by(*place) > patience);
         let late = late.fold(0u32, |all, place| all | 1 << place);
         if !is_doubted {
@@ -215,6 +216,7 @@ impl Lookout {
         let objections = late | u32::from(is_doubted || self.is_overdue) << leader;
         let before = self.peers[self.me].beat;
         (self.peers[self.me].beat.objections, self.peers[self.me].beat.mood) = (objections, situation.mood);
+        self.watch_the_first(first_is_late_by, now);
         self.peers[self.me].beat.leads_from = if self.makes_way(now) { u64::MAX } else { self.first_term };
         if self.peers[self.me].beat != before {
             self.beat_at = now;
@@ -258,12 +260,11 @@ impl Lookout {
     }
 
     fn end_term(&mut self, now: Instant) {
-        let has_led = term_of(self.final_view) == self.term || self.is_overdue;
-        if leader_of(self.term, self.max_faulty) == 0 {
-            self.sound_since = now;
-            if has_led && self.peers[0].beat.leads_from <= self.term {
-                self.probation = (2 * self.probation).clamp(FIRST_PROBATION, LONGEST_PROBATION);
-            }
+        let Peer { echoed, beat, .. } = self.peers[0];
+        // One that has yet to start, or declines, has not failed.
+        if leader_of(self.term, self.max_faulty) == 0 && echoed.is_some() && beat.leads_from <= self.term {
+            self.failures = if now - self.term_began < PARDON_AFTER { self.failures + 1 } else { 1 };
+            self.put_on_probation(if self.is_overdue { LONGEST_PROBATION } else { Duration::ZERO }, now);
         }
         if self.is_overdue {
             self.overdue_terms = (self.overdue_terms + 1).min(MAX_DOUBLINGS * (self.max_faulty + 1));
@@ -347,18 +348,35 @@ impl Lookout {
         down.len() <= self.max_faulty && down.len() + given_up > self.max_faulty
     }
 
-    /// Whether the first replica does not lead, and has passed its probation.
-    fn makes_way(&mut self, now: Instant) -> bool {
-        let first = &self.peers[0];
-        let is_willing = first.beat.leads_from <= self.term + 1;
-        let is_there = first.echoed.is_some_and(|(_, came_at)| now - came_at < REST_AFTER);
-        let is_late = self.peers[self.me].beat.objections & 1 == 1;
-        if !is_willing || !is_there || is_late || self.is_opposed(0, now) {
-            self.sound_since = now;
-        } else if now - self.sound_since > 2 * LONGEST_PROBATION {
-            self.probation = NEWCOMERS_PROBATION;
+    fn watch_the_first(&mut self, late_by: Duration, now: Instant) {
+        let Peer { echoed, beat, .. } = self.peers[0];
+        let is_there = echoed.is_some_and(|(_, came_at)| now - came_at < REST_AFTER);
+        if !is_there || beat.leads_from > self.term + 1 || self.objects_to(0) || self.is_opposed(0, now) {
+            self.put_on_probation(echoed.map_or(Duration::ZERO, |_| late_by * FADE), now);
         }
-        leader_of(self.term, self.max_faulty) != 0 && now - self.sound_since > self.probation
+    }
+
+    fn put_on_probation(&mut self, time: Duration, now: Instant) {
+        let times = 2u32.saturating_pow(self.failures.saturating_sub(1));
+        let time = time.clamp(LEAST_PROBATION, LONGEST_PROBATION) * times;
+        self.fit_at = self.fit_at.max(now + time.min(PARDON_AFTER));
+    }
+
+    /// Whether the first replica has passed its probation, and none that would lead before it keeps the place.
+    fn makes_way(&self, now: Instant) -> bool {
+        let gives_way =
+            |place: usize| self.peers[place].beat.leads_from == u64::MAX || self.objects_to(place);
+        leader_of(self.term, self.max_faulty) != 0
+            && now > self.fit_at
+            && (self.me + 1..=self.max_faulty).all(gives_way)
+    }
+
+    fn objects_to(&self, place: usize) -> bool {
+        self.peers[self.me].beat.objections >> place & 1 == 1
+    }
+
+    pub fn doubts_the_leader(&self) -> bool {
+        self.objects_to(leader_of(self.term, self.max_faulty))
     }
 
     /// Whether no quorum was on time at the last look.

@@ -21,7 +21,7 @@ use crate::{
     lock,
     poll::{
         ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, MemberState, PING_INTERVAL, REQUEST_LIFETIME,
-        ROUND_INTERVAL, UNPROMPTED, members_time, question,
+        ROUND_INTERVAL, UNPROMPTED, question,
     },
     wire::Response,
 };
@@ -199,7 +199,8 @@ impl Relay {
         self.has_challenges.notify_one();
     }
 
-    pub async fn run(&self, budget_bytes_per_s: impl Fn() -> u32) -> Infallible {
+    /// `pace` gives the least time between rounds, for so many members.
+    pub async fn run(&self, pace: impl Fn(usize) -> Duration) -> Infallible {
         let rounds = async {
             loop {
                 self.has_challenges.notified().await;
@@ -207,7 +208,7 @@ impl Relay {
                 let _ = self.questions.send(question);
                 metrics::counter!("bulletin_poll_rounds_total").increment(1);
                 let members = lock(&self.board).members.len();
-                sleep(ROUND_INTERVAL.max(members_time(members, budget_bytes_per_s()))).await;
+                sleep(ROUND_INTERVAL.max(pace(members))).await;
             }
         };
         let late_answers = async {
@@ -261,7 +262,7 @@ mod tests {
     fn running() -> Arc<Relay> {
         let relay = Arc::new(Relay::new());
         let own = Arc::clone(&relay);
-        tokio::spawn(async move { own.run(|| u32::MAX).await });
+        tokio::spawn(async move { own.run(|_| Duration::ZERO).await });
         relay
     }
 

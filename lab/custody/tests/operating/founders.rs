@@ -263,8 +263,7 @@ impl Founders {
 
     pub async fn approve_after(&mut self, review: &str, voter: usize) {
         let Operator { name, hot, cold, .. } = &mut self.operators[voter];
-        // Replicas that have just met can take some seconds to link up (bug 841).
-        let id = labelled(&hot.run_after("has no link to", review).await, "Motion id");
+        let id = labelled(&hot.run(review).await, "Motion id");
         hot.carry("new.motion", cold);
         cold.set("MOTION", id).step("approve").await;
         let approval = format!("{name}.approval");

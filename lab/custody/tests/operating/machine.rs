@@ -97,18 +97,7 @@ impl Machine {
 
     /// It must succeed. Gives its standard output.
     pub async fn run(&self, script: &str) -> String {
-        self.judge(script, self.attempt(script).await)
-    }
-
-    /// The same, once the script no longer fails with these words.
-    pub async fn run_after(&self, obstacle: &str, script: &str) -> String {
-        let is_past =
-            |it: &Output| it.status.success() || !String::from_utf8_lossy(&it.stderr).contains(obstacle);
-        let attempt = async || Some(self.attempt(script).await).filter(is_past);
-        self.judge(script, eventually(&format!("an end to {obstacle:?}"), attempt).await)
-    }
-
-    fn judge(&self, script: &str, Output { status, stdout, stderr }: Output) -> String {
+        let Output { status, stdout, stderr } = self.attempt(script).await;
         let (stdout, stderr) = (String::from_utf8(stdout).unwrap(), String::from_utf8(stderr).unwrap());
         println!("[{}] $ {}\n{stderr}{stdout}", self.folder.file_name().unwrap().display(), script.trim());
         assert!(status.success(), "{script}\n{stderr}");

@@ -88,6 +88,12 @@ fn figures() {
     let syncs = |time: Duration| {
         move |world: &mut World| world.platters.iter().for_each(|it| lock(it).sync_time = time)
     };
+    row(
+        "the first replica makes way",
+        all,
+        |world| world.processor(0).steal(ms(300)),
+        async |world| world.run(ms(20_000)).await,
+    );
     row("at rest", all, nothing, async |_| {});
     row("burst", all, nothing, async |world| burst(world));
     for (region, name) in ["east", "west", "Europe"].into_iter().enumerate() {

@@ -78,6 +78,46 @@ fn a_leader_that_often_stops_for_a_tenth_of_a_second_keeps_its_place_until_it_is
     });
 }
 
+/// The loss takes the last proposals with it on their way to the far voters, some of which have had a quorum.
+#[test]
+fn blocks_that_a_lost_leader_sent_only_to_some_do_not_hold_up_the_next() {
+    for seed in 0..4 {
+        play(seed, PROVIDERS, async |world| {
+            world.run(ms(500 + 7 * seed)).await;
+            let since = elapsed();
+            lose_provider(world, 0);
+            let wait = longest_wait(world, since).await;
+            assert!(wait < ms(650), "seed {seed}: {wait:?}");
+            assert!(world.longest_gap(since) < ms(400), "seed {seed}: {:?}", world.longest_gap(since));
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_was_deposed_for_a_short_pause_soon_gets_its_place_back_in_one_step() {
+    play(0, PROVIDERS, async |world| {
+        world.rate = 10;
+        world.processor(0).steal(ms(250));
+        world.run(ms(15_000)).await;
+        assert_eq!(world.leaders(), [0, 1, 0]);
+    });
+}
+
+#[test]
+fn a_first_replica_that_starts_after_the_others_has_not_failed() {
+    play(0, PROVIDERS, async |world| {
+        world.rate = 10;
+        (0..7).for_each(|place| world.cut_power(place));
+        world.run(ms(10)).await;
+        (1..7).for_each(|place| world.start(place));
+        world.run(ms(6_000)).await;
+        assert_eq!(world.leaders().pop(), Some(1));
+        world.start(0);
+        world.run(ms(7_000)).await;
+        assert_eq!(world.leaders().pop(), Some(0));
+    });
+}
+
 #[test]
 fn blocks_keep_their_pace_only_until_every_entry_is_final() {
     play(0, PROVIDERS, async |world| {

@@ -56,7 +56,7 @@ pub struct Fault {
     /// Until then what it should get waits, as TCP would have it. What it sends has its own time.
     pub deaf_until: Duration,
     pub mute_until: Duration,
-    /// Its links are down, and messages are lost.
+    /// Its links are down. Messages are lost, and so are those on their way.
     pub is_cut_off: bool,
     /// It gets no vote to finalize, and no finality certificate.
     pub misses_finality: bool,
@@ -125,7 +125,7 @@ impl Net {
         (!fault.is_cut_off).then(|| (left_at + delay + fault.delay).max(fault.deaf_until))
     }
 
-    fn send(&mut self, from: usize, to: usize, channel: usize, bytes: Bytes) {
+    fn send(&mut self, net: &Arc<Mutex<Self>>, from: usize, to: usize, channel: usize, bytes: Bytes) {
         if channel == VOTES {
             self.check_vote(from, &bytes);
         }
@@ -140,11 +140,11 @@ impl Net {
             return;
         }
         for bytes in self.liars.forge(&self.ports, from, to, channel, bytes) {
-            self.carry(from, to, channel, bytes);
+            self.carry(net.clone(), from, to, channel, bytes);
         }
     }
 
-    fn carry(&mut self, from: usize, to: usize, channel: usize, bytes: Bytes) {
+    fn carry(&mut self, net: Arc<Mutex<Self>>, from: usize, to: usize, channel: usize, bytes: Bytes) {
         let port = &mut self.ports[from];
         port.sent_bytes += bytes.len() + OVERHEAD_BYTES;
         self.largest_message_bytes = self.largest_message_bytes.max(bytes.len());
@@ -158,7 +158,11 @@ impl Net {
         let (inbox, sender, last) =
             (inboxes[channel].clone(), self.keys[from].clone(), self.arrivals.entry((from, to)));
         let arrival = *last.and_modify(|it| *it = arrival.max(*it)).or_insert(arrival);
-        self.ports[to].processor.at(arrival, move || drop(inbox.send((sender, bytes.into()))));
+        self.ports[to].processor.at(arrival, move || {
+            if [from, to].iter().all(|end| !lock(&net).ports[*end].fault.is_cut_off) {
+                drop(inbox.send((sender, bytes.into())));
+            }
+        });
     }
 
     /// No replica may contradict itself, whenever its power is cut.
@@ -246,7 +250,7 @@ impl CheckedSender for Addressed {
     fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
         let (Self(Outbox { net, me, channel }, places), bytes) =
             (self, Bytes::from(message.into().coalesce()));
-        places.into_iter().for_each(|to| lock(&net).send(me, to, channel, bytes.clone()));
+        places.into_iter().for_each(|to| lock(&net).send(&net, me, to, channel, bytes.clone()));
         Unreliable::new(Feedback::Ok)
     }
 }
