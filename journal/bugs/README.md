@@ -390,7 +390,7 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 902 | [A drain left the coins of a split that fees had overtaken](902-a-drain-left-an-overtaken-split.md) | partly fixed | A drain can replace an earlier one that pays less than the estimate. |
 | 903 | [The answer about one member could outlast a client's five seconds](903-a-members-answer-outlasted-the-client.md) | fixed, with no test | |
 | 840 | [Two releases voted in one segment](840-two-releases-voted-in-one-segment.md) | fixed before any release | An outside verifier must learn the epoch. |
-| 841 | [Two replicas can turn each other away for some seconds](841-replicas-turn-each-other-away.md) | open | |
+| 841 | [Two replicas can turn each other away for some seconds](841-replicas-turn-each-other-away.md) | fixed | Where only the later of two replicas can call the other, their link takes 2 to 16 s. |
 | 850 | [The outside checker took a part's timing for a turn's](850-the-checker-took-parts-for-turns.md) | fixed, in the checker | |
 | 945 | [A thief could use up the id of a freeze, a cancellation or a change](945-a-thief-used-up-a-freezes-id.md) | fixed before any release | A control's id has 26 random bits. |
 | 946 | [During a pause, a thief could lock an account's owner out](946-a-pause-let-a-thief-lock-the-owner-out.md) | fixed before any release | Nor can the owner set a first policy then. |

@@ -34,8 +34,8 @@ class Bug(NamedTuple):
 BUGS = [
     Bug(
         "votes leave before the sync",
-        "journal.hold(move || drop(sender.send(",
-        "if BUG { sender.send(Recipients::Some(recipients.clone()), message.clone(), priority); } SOUND",
+        "journal.hold(move || _ = send(message));",
+        "if BUG { send(message); } else { SOUND }",
         "power_cuts_under_a_heavy_load",
         "voted for two blocks|both gave up and finalized|banned",
     ),

@@ -1,9 +1,13 @@
 //! Blocks, their encoding and their hash.
 
-use bytes::{Buf, BufMut, Bytes, TryGetError};
+use bytes::{Buf, BufMut, Bytes};
 use commonware_cryptography::{Hasher, Sha256};
 
-use crate::Certified;
+pub(crate) use crate::codec::Malformed;
+use crate::{
+    Certified,
+    codec::{Field, fields, take_array, take_sized},
+};
 
 /// A SHA-256 hash.
 pub type Hash = [u8; 32];
@@ -34,32 +38,6 @@ pub struct Block {
     pub entries: Vec<Bytes>,
 }
 
-/// Bytes that do not parse.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct Malformed(pub &'static str);
-
-impl From<TryGetError> for Malformed {
-    fn from(_: TryGetError) -> Self {
-        Self("a field is cut short")
-    }
-}
-
-pub(crate) fn take_array<const N: usize>(buf: &mut impl Buf) -> Result<[u8; N], Malformed> {
-    let mut bytes = [0; N];
-    buf.try_copy_to_slice(&mut bytes)?;
-    Ok(bytes)
-}
-
-/// Takes a `u32` length, and that many bytes.
-pub(crate) fn take_sized(buf: &mut impl Buf, max_bytes: usize) -> Result<Bytes, Malformed> {
-    let length = buf.try_get_u32()? as usize;
-    if length > max_bytes.min(buf.remaining()) {
-        return Err(Malformed("a length is out of range"));
-    }
-    Ok(buf.copy_to_bytes(length))
-}
-
 /// One append. Once it is final, the writer's random tag tells a resend, which replicas drop, from a second append of
 /// the same bytes, which they order again.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,14 +56,14 @@ impl Tagged {
         ENTRY_OVERHEAD_BYTES + self.entry.len()
     }
 
+    pub fn read(buf: &mut impl Buf) -> Result<Self, Malformed> {
+        Ok(Self { tag: buf.try_get_u64()?, entry: take_sized(buf, MAX_ENTRY_BYTES)? })
+    }
+
     pub fn write(&self, buf: &mut impl BufMut) {
         buf.put_u64(self.tag);
         buf.put_u32(self.entry.len() as u32);
         buf.put_slice(&self.entry);
-    }
-
-    pub fn read(buf: &mut impl Buf) -> Result<Self, Malformed> {
-        Ok(Self { tag: buf.try_get_u64()?, entry: take_sized(buf, MAX_ENTRY_BYTES)? })
     }
 }
 
@@ -103,23 +81,9 @@ impl Header {
         let (height, timestamp) = (self.height.to_be_bytes(), self.timestamp_ms.to_be_bytes());
         Sha256::hash(&[HASH_DOMAIN, &height, &timestamp, &self.parent, &self.body_hash]).0
     }
-
-    pub fn write(&self, buf: &mut impl BufMut) {
-        buf.put_u64(self.height);
-        buf.put_u64(self.timestamp_ms);
-        buf.put_slice(&self.parent);
-        buf.put_slice(&self.body_hash);
-    }
-
-    pub fn read(buf: &mut impl Buf) -> Result<Self, Malformed> {
-        Ok(Self {
-            height: buf.try_get_u64()?,
-            timestamp_ms: buf.try_get_u64()?,
-            parent: take_array(buf)?,
-            body_hash: take_array(buf)?,
-        })
-    }
 }
+
+fields!(Header { height, timestamp_ms, parent; body_hash });
 
 /// A well-formed block as it travels, which may or may not be final.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -196,6 +160,34 @@ pub struct Record {
     pub(crate) hash: Hash,
     /// Absent when the block became final only as the ancestor of another.
     pub(crate) certificate: Option<Bytes>,
+}
+
+/// These give their lengths even if they come last.
+macro_rules! self_contained {
+    ($($name:ty),*) => {$(
+        impl Field for $name {
+            fn write(&self, out: &mut Vec<u8>, _: bool) {
+                self.write(out);
+            }
+
+            fn read(buf: &mut Bytes, _: bool) -> Result<Self, Malformed> {
+                Self::read(buf)
+            }
+        }
+    )*};
+}
+
+self_contained!(Tagged, RawBlock);
+
+impl Field for Box<Record> {
+    fn write(&self, out: &mut Vec<u8>, is_last: bool) {
+        self.block.write(out);
+        self.certificate.write(out, is_last);
+    }
+
+    fn read(buf: &mut Bytes, is_last: bool) -> Result<Self, Malformed> {
+        Field::read(buf, is_last).map(|(block, certificate)| Record::new(block, certificate).into())
+    }
 }
 
 impl Record {

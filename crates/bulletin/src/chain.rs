@@ -79,7 +79,7 @@ impl<I: Iterator<Item = Record>> Iterator for Verified<I> {
 }
 
 pub(crate) struct Chain {
-    verifier: Verifier,
+    pub verifier: Verifier,
     /// The last height believed.
     height: u64,
     /// The hashes up to `height`. Empty at first if the reader starts from a height alone.

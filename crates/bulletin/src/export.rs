@@ -15,9 +15,10 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
     Block, Certified, Cluster, Fork, Hash, InvalidCluster,
-    block::{Malformed, RawBlock, Record, take_array},
+    block::{Malformed, RawBlock, Record},
     certificate::Verifier,
     chain::Chain,
+    codec::take_array,
     reader::{Reader, Scrutiny},
     wire::{MAX_RESPONSE_BYTES, read_record},
 };

@@ -5,13 +5,13 @@ use std::io;
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519;
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     Cluster, ReplicaInfo,
     block::Malformed,
     head::{Challenge, Signed},
-    survey::PATIENCE,
+    wire::PATIENCE,
     wire::{self, Request, Response},
 };
 
@@ -38,11 +38,7 @@ impl Cluster {
     /// This replica's own word on its health, given after the call began.
     pub async fn health_of(&self, replica: &ReplicaInfo) -> io::Result<Bytes> {
         let challenge: Challenge = rand::random();
-        let ask = async {
-            let (mut frames, mut write) = wire::connect(&replica.client_address, self.namespace).await?;
-            write.write_all(&Request::Health { challenge }.frame()).await?;
-            wire::receive(&mut frames).await
-        };
+        let ask = wire::ask(&replica.client_address, self.namespace, Request::Health { challenge });
         let (signature, health) = match timeout(PATIENCE, ask).await?? {
             Response::Health { signature, health } => (signature, health),
             other => return Err(other.unexpected()),

@@ -15,6 +15,7 @@ mod block;
 mod certificate;
 mod chain;
 mod cluster;
+mod codec;
 pub mod export;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

@@ -6,12 +6,12 @@
 use std::io;
 
 use commonware_cryptography::{Signer, ed25519};
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     Cluster, Hash, ReplicaKey,
     head::Signature,
-    survey::PATIENCE,
+    wire::PATIENCE,
     wire::{self, Request, Response},
 };
 
@@ -30,11 +30,7 @@ impl ReplicaKey {
 impl Cluster {
     /// Asks whoever is at this address to sign for the amendment with this digest. The caller checks the answer.
     pub async fn signature_for_amendment(&self, address: &str, digest: Hash) -> io::Result<[u8; 64]> {
-        let ask = async {
-            let (mut frames, mut write) = wire::connect(address, self.namespace).await?;
-            write.write_all(&Request::Possession { digest }.frame()).await?;
-            wire::receive(&mut frames).await
-        };
+        let ask = wire::ask(address, self.namespace, Request::Possession { digest });
         match timeout(PATIENCE, ask).await?? {
             Response::Possession { signature } => Ok(signature),
             other => Err(other.unexpected()),

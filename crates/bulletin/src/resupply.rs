@@ -19,7 +19,7 @@ use tokio::{
 use crate::{
     Cluster, Hash, Record,
     block::Header,
-    survey::PATIENCE,
+    wire::PATIENCE,
     wire::{self, Request, Response},
 };
 
@@ -50,8 +50,10 @@ pub struct Certified {
 impl Certified {
     /// The request that shows it to a replica of this cluster.
     pub(crate) fn show(&self, cluster: &Cluster) -> Bytes {
-        let header = (!cluster.takes_bare_certificates).then_some(self.header);
-        Request::Show(header, self.certificate.clone()).frame()
+        match cluster.takes_bare_certificates {
+            true => Request::ShowBare(self.certificate.clone()).frame(),
+            false => Request::Show(self.header, self.certificate.clone()).frame(),
+        }
     }
 }
 
@@ -122,7 +124,7 @@ async fn attend(holder: &Arc<impl Holder>, address: &str, link: &Mutex<()>) -> i
             if !held.iter().any(|it| it.cluster.sources().any(|source| source == address)) {
                 return Ok(());
             }
-            let is_old = matches!(&told, Response::Error(reason) if reason == wire::UNKNOWN_REQUEST);
+            let is_old = matches!(&told, Response::Error(reason) if reason == crate::codec::UNKNOWN_KIND);
             let now = match told {
                 Response::Wants(wants) => {
                     let want = |it: &Holding| {

@@ -1,19 +1,16 @@
 //! Asking replicas for their heads: to learn how far the log goes, or why a client hears nothing.
 
-use std::{io, time::Duration};
+use std::io;
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use tokio::io::AsyncWriteExt;
 
 use crate::{
     Cluster, ReplicaInfo,
     block::Malformed,
     certificate::Verifier,
     head::{Head, Signed},
-    wire::{self, Connection, Request, Response},
+    wire::{self, Connection, PATIENCE, Request, Response},
 };
-
-pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// What is at a replica's address. Only `Ours` is proven.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,12 +40,12 @@ impl Cluster {
         replica: Option<&ReplicaInfo>,
         link: &mut Connection,
     ) -> io::Result<(Head, bool)> {
-        let ((frames, write), challenge) = (link, rand::random());
-        write.write_all(&Request::Head { challenge }.frame()).await?;
-        match wire::receive(frames).await? {
-            Response::Head { head, signature } => {
+        let challenge = rand::random();
+        match wire::exchange(link, Request::Head { challenge }).await? {
+            Response::Head { live, signature, certified } => {
+                let head = Head { live, certified };
                 let is_signed = replica.is_some_and(|it| head.is_signed(self, it, &challenge, &signature));
-                Ok((*head, is_signed))
+                Ok((head, is_signed))
             }
             other => Err(other.unexpected()),
         }
@@ -106,7 +103,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use tokio::net::TcpListener;
+    use tokio::{io::AsyncWriteExt, net::TcpListener};
 
     use super::*;
 

@@ -7,8 +7,6 @@
 
 use std::{io, num::NonZero};
 
-use tokio::io::AsyncWriteExt;
-
 use crate::{
     Cluster, ReplicaInfo,
     block::Malformed,
@@ -37,11 +35,11 @@ impl<'a> Voter<'a> {
             None => wire::connect(&self.replica.client_address, self.cluster.namespace).await?,
         };
         let challenge = rand::random();
-        connection.1.write_all(&Request::HighestVote { challenge }.frame()).await?;
-        let (height, signature) = match wire::receive(&mut connection.0).await? {
-            Response::HighestVote { height, signature } => (height, signature),
-            other => return Err(other.unexpected()),
-        };
+        let (height, signature) =
+            match wire::exchange(&mut connection, Request::HighestVote { challenge }).await? {
+                Response::HighestVote { height, signature } => (height, signature),
+                other => return Err(other.unexpected()),
+            };
         if !HighestVote(height).is_signed(self.cluster, self.replica, &challenge, &signature) {
             return Err(Malformed("a vote that is not this replica's answer to this question").into());
         }

@@ -66,5 +66,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
         std::process::exit(0);
     });
-    Ok(Replica::run(config, cluster, ReplicaKey::from_bytes(key), Arc::new(ByPrefix(committees)))?)
+    Ok(Replica::start(config, cluster, ReplicaKey::from_bytes(key), Arc::new(ByPrefix(committees)))?
+        .wait()?)
 }

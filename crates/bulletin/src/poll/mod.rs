@@ -18,7 +18,11 @@ use std::time::Duration;
 pub use asker::{Asker, Heard};
 pub use member::Member;
 
-use crate::{Hash, Preset, head::Signature};
+use crate::{
+    Hash, Preset,
+    codec::{Field, kinds},
+    head::Signature,
+};
 
 /// A replica asks its members at most this often, however many challenges wait.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(25);
@@ -59,23 +63,25 @@ pub struct Claim {
     pub state: MemberState,
 }
 
-/// Whether a member can be sure that it has forgotten no block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum MemberState {
-    /// It has yet to catch up. Its disk may be old or empty, and it may be on any branch, so it confirms nothing.
-    #[default]
-    Starting = 0,
-    /// It has caught up since it started.
-    CaughtUp = 2,
-    /// It tells only which blocks it can hand over. It may have vouched for later ones, or may not vouch for these.
-    /// Only a starting replica has a use for that.
-    Unsure = 3,
+kinds! {
+    /// Whether a member can be sure that it has forgotten no block.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+    pub enum MemberState {
+        /// It has yet to catch up. Its disk may be old or empty, and it may be on any branch, so it confirms nothing.
+        #[default]
+        0 => Starting,
+        /// It has caught up since it started.
+        2 => CaughtUp,
+        /// It tells only which blocks it can hand over. It may have vouched for later ones, or may not vouch for these.
+        /// Only a starting replica has a use for that.
+        3 => Unsure,
+    }
 }
 
 impl Claim {
     /// The bytes that are signed.
     pub fn message(&self) -> Vec<u8> {
-        [&[1], &self.question[..], &self.position.to_be_bytes(), &self.hash, &[self.state as u8]].concat()
+        [&[1], &self.to_bytes()[..]].concat()
     }
 }
 

@@ -103,11 +103,10 @@ impl Reader {
         metrics::counter!("bulletin_reader_forgeries_total").increment(0);
         let verifier = Verifier::new(&cluster).expect("the cluster was validated");
         let hash = if after == 0 { Some(RawBlock::genesis_hash(&cluster.namespace)) } else { hash };
-        let chain = Chain::new(verifier.clone(), after, hash);
+        let chain = Chain::new(verifier, after, hash);
         let (output, batches) = mpsc::channel(QUEUED_BATCHES);
         let progress = Progress::new(after);
-        let task = task::Task::new(cluster, verifier, chain, scrutiny, patience, progress.clone(), output)
-            .at_fork(at_fork);
+        let task = task::Task::new(cluster, chain, scrutiny, patience, at_fork, progress.clone(), output);
         let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
         Self { batches, batch: Vec::new().into_iter(), fork: None, progress, _task }
     }

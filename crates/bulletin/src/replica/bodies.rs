@@ -18,6 +18,7 @@ use super::{
     messages::{AboutBlock, Outline, Part},
     rota::VIEWS_AHEAD,
 };
+use crate::codec::Field;
 use crate::{
     Hash,
     block::{MAX_BODY_BYTES, RawBlock, Record, Tagged},
@@ -60,7 +61,7 @@ impl Body {
         };
         let parts = self.block.appends().zip(&self.entries).enumerate().map(part).collect();
         let RawBlock { height, timestamp_ms, parent, .. } = self.block;
-        AboutBlock::Outline(Outline { hash: self.hash, height, timestamp_ms, parent, parts }).encode()
+        AboutBlock::Outline(Outline { hash: self.hash, height, timestamp_ms, parent, parts }).to_bytes()
     }
 }
 

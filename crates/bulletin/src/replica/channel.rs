@@ -7,16 +7,14 @@ use std::{
     fmt,
     num::NonZeroUsize,
     sync::Arc,
-    time::SystemTime,
 };
 
-use commonware_actor::{Feedback, Unreliable};
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
-use commonware_runtime::{IoBuf, IoBufs};
+use commonware_p2p::{Message, Receiver, Sender};
+use commonware_runtime::IoBuf;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use super::node::Node;
+use super::{node::Node, outbox::Outbox};
 use crate::lock;
 
 /// Of each peer: two votes for each view that a leader may be ahead, or half a second of beats.
@@ -26,8 +24,8 @@ const EARLY_MESSAGE_BYTES: usize = 64 << 10;
 
 type Label = [u8; 8];
 
-pub(super) struct Channel<S, R> {
-    sender: S,
+pub(super) struct Channel<R> {
+    sender: Outbox,
     inbox: Arc<Mutex<Inbox<R>>>,
 }
 
@@ -36,45 +34,26 @@ struct Inbox<R> {
     early: BTreeMap<PublicKey, VecDeque<IoBuf>>,
 }
 
-impl<S: Clone, R> Channel<S, R> {
-    pub fn new((sender, receiver): (S, R)) -> Self {
-        Self { sender, inbox: Arc::new(Mutex::new(Inbox { receiver, early: BTreeMap::new() })) }
+impl<R> Channel<R> {
+    pub fn new((sender, receiver): (impl Sender<PublicKey = PublicKey>, R)) -> Self {
+        Self {
+            sender: Outbox::new(sender),
+            inbox: Arc::new(Mutex::new(Inbox { receiver, early: BTreeMap::new() })),
+        }
     }
 
     /// It waits until the last volume has let go.
-    pub async fn open(&self, node: &Arc<Node>) -> (Labelled<S>, Incoming<R>) {
+    pub async fn open(&self, node: &Arc<Node>) -> (Outbox, Incoming<R>) {
         let label = *node.cluster.namespace.first_chunk().expect("a namespace has 32 bytes");
         let mut inbox = self.inbox.clone().lock_owned().await;
         let early = std::mem::take(&mut inbox.early).into_iter();
         let early = early.flat_map(|(peer, messages)| messages.into_iter().map(move |it| (peer.clone(), it)));
         let incoming = Incoming { inbox, early: early.collect(), label, node: node.clone() };
-        (Labelled(self.sender.clone(), label), incoming)
-    }
-}
-
-#[derive(Clone)]
-pub(super) struct Labelled<S>(S, Label);
-
-impl<S: LimitedSender> LimitedSender for Labelled<S> {
-    type PublicKey = S::PublicKey;
-    type Checked<'a> = Labelled<S::Checked<'a>>;
-
-    fn check(&mut self, recipients: Recipients<S::PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        Ok(Labelled(self.0.check(recipients)?, self.1))
-    }
-}
-
-impl<S: CheckedSender> CheckedSender for Labelled<S> {
-    type PublicKey = S::PublicKey;
-
-    fn recipients(&self) -> Vec<S::PublicKey> {
-        self.0.recipients()
-    }
-
-    fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let mut message = message.into();
-        message.append(self.1.to_vec().into());
-        self.0.send(message, priority)
+        let outgoing = self.sender.clone().through(move |_, mut message, send| {
+            message.append(label.to_vec().into());
+            send(message)
+        });
+        (outgoing, incoming)
     }
 }
 

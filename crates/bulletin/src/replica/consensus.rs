@@ -9,6 +9,7 @@ use std::{
 use bytes::Bytes;
 use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Vote};
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
+use commonware_p2p::{Recipients, Sender};
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
@@ -19,6 +20,7 @@ use super::{
     leaps::Leaps,
     lookout::Lookout,
     node::Node,
+    outbox::Outbox,
     rota::Rota,
 };
 use crate::{
@@ -34,8 +36,7 @@ pub(super) struct Consensus {
     pub keys: Vec<PublicKey>,
     pub rota: Rota,
     pub journal: Journal,
-    /// Sends to one peer on the channel for blocks, ahead of what else waits for that link or behind it.
-    pub send: Box<dyn Fn(usize, Bytes, bool) + Send + Sync>,
+    pub blocks: Outbox,
     pub demands: Mutex<Demands>,
     pub inventory: Mutex<Inventory>,
     pub bodies: Mutex<Bodies>,
@@ -113,6 +114,15 @@ impl Consensus {
         }
     }
 
+    pub fn place_of(&self, peer: &PublicKey) -> Option<usize> {
+        self.keys.iter().position(|key| key == peer).filter(|place| *place != self.me)
+    }
+
+    /// Sends to one peer on the channel for blocks, ahead of what else waits for that link or behind it.
+    pub fn send(&self, place: usize, message: Bytes, is_urgent: bool) {
+        self.blocks.clone().send(Recipients::One(self.keys[place].clone()), message, is_urgent);
+    }
+
     pub fn broadcast(&self, block: &Hash) {
         (0..self.keys.len())
             .filter(|place| *place != self.me)
@@ -128,7 +138,7 @@ impl Consensus {
             left -= if carries { bytes } else { 0 };
             carries
         });
-        (self.send)(place, outline, true);
+        self.send(place, outline, true);
     }
 
     /// Moves final blocks into the log, as far as it has room.

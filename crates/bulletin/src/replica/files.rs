@@ -1,7 +1,7 @@
 //! The engine's files. They are in memory, and the [`Journal`] has every change to them.
 //!
 //! The engine would make a file for each view, and stop for each of its syncs. Here a sync returns at once, and what the engine
-//! then sends is [held](super::held) instead.
+//! then sends is [held](super::outbox::Outbox::held_by) instead.
 
 use std::ops::RangeInclusive;
 
@@ -10,7 +10,10 @@ use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
 };
 
-use super::journal::{Item, Journal};
+use super::{
+    journal::{Item, Journal},
+    runtime::{Host, Runtime},
+};
 
 pub(super) struct File {
     journal: Journal,
@@ -30,7 +33,7 @@ impl File {
 }
 
 /// The engine has one partition.
-impl Storage for Journal {
+impl<E: Host> Storage for Runtime<E> {
     type Blob = File;
 
     async fn open_versioned(
@@ -39,7 +42,7 @@ impl Storage for Journal {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(File, u64, BlobVersion), Error> {
-        let file = File { journal: self.clone(), name: Bytes::copy_from_slice(name) };
+        let file = File { journal: self.journal().clone(), name: Bytes::copy_from_slice(name) };
         let length = file.length();
         Ok((file, length, *versions.end()))
     }
@@ -49,12 +52,12 @@ impl Storage for Journal {
             Some(name) => vec![name.to_vec()],
             None => self.scan(partition).await?,
         };
-        names.into_iter().for_each(|name| self.write(&Item::Remove { name: name.into() }));
+        names.into_iter().for_each(|name| self.journal().write(&Item::Remove { name: name.into() }));
         Ok(())
     }
 
     async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
-        Ok(self.files(|files| files.keys().map(|name| name.to_vec()).collect()))
+        Ok(self.journal().files(|files| files.keys().map(|name| name.to_vec()).collect()))
     }
 }
 

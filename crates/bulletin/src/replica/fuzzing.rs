@@ -11,6 +11,7 @@ use super::{
     inventory::Inventory,
     messages::{AboutBlock, Beat, Mood, News, Piece},
 };
+use crate::codec::Field;
 use crate::{
     Cluster,
     block::{RawBlock, Tagged},
@@ -31,14 +32,19 @@ pub fn messages() -> Vec<Bytes> {
     };
     let body = Body::new(RawBlock::new(5, 6, [7; 32], &[append.clone(), append]));
     let want = AboutBlock::Want { hash: body.hash, places: vec![0, 5] };
-    vec![news.encode(), body.outline(|_, _, _| true), body.outline(|place, _, _| place == 0), want.encode()]
+    vec![
+        news.to_bytes(),
+        body.outline(|_, _, _| true),
+        body.outline(|place, _, _| place == 0),
+        want.to_bytes(),
+    ]
 }
 
 /// Takes a message as one of each channel. Panics if it does not survive being sent on, or passes for a block that it is not.
 pub fn hear(cluster: &Cluster, message: &[u8]) {
     let (message, now) = (Bytes::copy_from_slice(message), Instant::now());
-    if let Ok(news) = News::decode(message.clone()) {
-        assert_eq!(news.encode(), message);
+    if let Ok(news) = News::from_bytes(message.clone()) {
+        assert_eq!(news.to_bytes(), message);
         Inventory::new(cluster.replicas.len(), cluster.max_faulty()).heard(0, &news.holds);
         let mut demands = Demands::new(cluster, now);
         for piece in &news.pieces {
@@ -47,8 +53,8 @@ pub fn hear(cluster: &Cluster, message: &[u8]) {
             }
         }
     }
-    let Ok(about) = AboutBlock::decode(message) else { return };
-    assert_eq!(AboutBlock::decode(about.encode()).as_ref(), Ok(&about));
+    let Ok(about) = AboutBlock::from_bytes(message) else { return };
+    assert_eq!(AboutBlock::from_bytes(about.to_bytes()).as_ref(), Ok(&about));
     if let AboutBlock::Outline(outline) = about {
         let (mut bodies, hash, find) = (Bodies::new(1), outline.hash, |_: &_| None);
         (0..2).for_each(|_| bodies.offered(0, outline.clone(), now));

@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 use commonware_runtime::{
     Metrics, ReadOptions, Storage,
     buffer::paged::{CacheRef, page_size},
@@ -21,7 +21,8 @@ use tokio::sync::{Notify, watch};
 
 use super::log::Log;
 use crate::{
-    block::{Malformed, RawBlock, take_sized},
+    block::RawBlock,
+    codec::{Field, kinds},
     lock,
 };
 
@@ -35,78 +36,17 @@ const HELD_BYTES: usize = 4 << 10;
 /// The engine's files, by name.
 pub(super) type Files = BTreeMap<Bytes, Vec<u8>>;
 
-pub(super) enum Item {
-    /// Each section starts with all of them.
-    Files(Files),
-    /// A file gets this length, and then these bytes at this offset.
-    Change {
-        name: Bytes,
-        length: u64,
-        offset: u64,
-        bytes: Bytes,
-    },
-    Remove {
-        name: Bytes,
-    },
-    Block(RawBlock),
-    Finalization(Bytes),
-    /// That of a block that we may have voted to finalize.
-    Notarization(Bytes),
-}
-
-impl Item {
-    fn encode(&self) -> Bytes {
-        fn put_sized(out: &mut Vec<u8>, bytes: &[u8]) {
-            out.put_u32(bytes.len() as u32);
-            out.put_slice(bytes);
-        }
-        let mut out = Vec::new();
-        match self {
-            Self::Files(files) => {
-                out.put_u8(0);
-                for (name, bytes) in files {
-                    put_sized(&mut out, name);
-                    put_sized(&mut out, bytes);
-                }
-            }
-            Self::Change { name, length, offset, bytes } => {
-                out.put_u8(1);
-                put_sized(&mut out, name);
-                out.put_u64(*length);
-                out.put_u64(*offset);
-                out.put_slice(bytes);
-            }
-            Self::Remove { name } => out = [&[2], &name[..]].concat(),
-            Self::Block(block) => {
-                out.put_u8(3);
-                block.write(&mut out);
-            }
-            Self::Finalization(certificate) => out = [&[4], &certificate[..]].concat(),
-            Self::Notarization(certificate) => out = [&[5], &certificate[..]].concat(),
-        }
-        out.into()
-    }
-
-    fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
-        let sized = |bytes: &mut Bytes| take_sized(bytes, usize::MAX);
-        Ok(match bytes.try_get_u8()? {
-            0 => {
-                let mut files = Files::new();
-                while !bytes.is_empty() {
-                    files.insert(sized(&mut bytes)?, sized(&mut bytes)?.into());
-                }
-                Self::Files(files)
-            }
-            1 => {
-                let (name, length, offset) = (sized(&mut bytes)?, bytes.try_get_u64()?, bytes.try_get_u64()?);
-                Self::Change { name, length, offset, bytes }
-            }
-            2 => Self::Remove { name: bytes },
-            3 => Self::Block(RawBlock::read(&mut bytes)?),
-            4 => Self::Finalization(bytes),
-            5 => Self::Notarization(bytes),
-            _ => return Err(Malformed("the journal has an item of an unknown kind")),
-        })
+kinds! {
+    pub(super) enum Item {
+        /// Each section starts with all of them, by name.
+        0 => Files(files: Vec<(Bytes, Bytes)>),
+        /// A file gets this length, and then these bytes at this offset.
+        1 => Change { name: Bytes, length: u64, offset: u64, bytes: Bytes },
+        2 => Remove { name: Bytes },
+        3 => Block(block: RawBlock),
+        4 => Finalization(certificate: Bytes),
+        /// That of a block that we may have voted to finalize.
+        5 => Notarization(certificate: Bytes),
     }
 }
 
@@ -122,7 +62,9 @@ struct State {
 impl State {
     fn apply(&mut self, item: &Item) {
         match item {
-            Item::Files(files) => self.files.clone_from(files),
+            Item::Files(files) => {
+                self.files = files.iter().map(|(name, bytes)| (name.clone(), bytes.to_vec())).collect()
+            }
             Item::Change { name, length, offset, bytes } => {
                 let file = self.files.entry(name.clone()).or_default();
                 file.resize(*length as usize, 0);
@@ -148,7 +90,7 @@ impl Journal {
     }
 
     pub fn write(&self, item: &Item) {
-        let (bytes, mut state) = (item.encode(), lock(&self.state));
+        let (bytes, mut state) = (item.to_bytes(), lock(&self.state));
         state.apply(item);
         self.backlog_bytes.send_modify(|it| *it += bytes.len());
         state.unwritten.push(bytes);
@@ -202,7 +144,8 @@ impl<S: Storage + Metrics> Disk<S> {
         let mut heights = BTreeMap::from([(0, 0)]);
         while let Some(next) = replay.next().await {
             let (section, _, _, bytes) = next.map_err(io::Error::other)?;
-            let (item, mut state) = (Item::decode(bytes).map_err(io::Error::other)?, lock(&journal.state));
+            let (item, mut state) =
+                (Item::from_bytes(bytes).map_err(io::Error::other)?, lock(&journal.state));
             state.apply(&item);
             heights.insert(section, state.height);
             recall(item);
@@ -223,7 +166,8 @@ impl<S: Storage + Metrics> Disk<S> {
             journal.is_awaited.notified().await;
             let (unwritten, held, height, files) = {
                 let mut state = lock(&journal.state);
-                let files = (section_bytes >= SECTION_BYTES).then(|| Item::Files(state.files.clone()));
+                let files = state.files.iter().map(|(name, bytes)| (name.clone(), bytes.clone().into()));
+                let files = (section_bytes >= SECTION_BYTES).then(|| Item::Files(files.collect()));
                 (std::mem::take(&mut state.unwritten), std::mem::take(&mut state.held), state.height, files)
             };
             let began = tokio::time::Instant::now();
@@ -244,7 +188,7 @@ impl<S: Storage + Metrics> Disk<S> {
                 heights.pop_back();
                 heights.extend([(section, height), (section + 1, height)]);
                 (section, section_bytes) = (section + 1, 0);
-                (sections, ..) = sections.append(section, &files.encode()).await.map_err(failed)?;
+                (sections, ..) = sections.append(section, &files.to_bytes()).await.map_err(failed)?;
                 sections = sections.sync(section).await.map_err(failed)?;
                 // A certificate can come a section before its block.
                 while heights.len() > 2 && heights[1].1 <= log.durable_height() {

@@ -15,17 +15,19 @@ use super::{
     consensus::Consensus,
     lookout::Situation,
     messages::{AboutBlock, Beat, Mood, News},
+    outbox::Outbox,
     rota::leader_of,
 };
+use crate::codec::Field;
 use crate::lock;
 
 /// A replica that the others find late for this long says that it is not live, so that its readers leave.
 const LIMPS_AFTER: Duration = Duration::from_millis(150);
 
-pub(super) struct Liaison<'a, S> {
+pub(super) struct Liaison<'a> {
     consensus: &'a Consensus,
-    beats: S,
-    votes: S,
+    beats: Outbox,
+    votes: Outbox,
     watch: Watch<'a>,
     /// A bit for each peer that may have missed what we have said that we hold.
     uninformed: u32,
@@ -39,8 +41,8 @@ pub(super) struct Liaison<'a, S> {
     sound_at: Instant,
 }
 
-impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
-    pub fn new(consensus: &'a Consensus, beats: S, votes: S) -> Self {
+impl<'a> Liaison<'a> {
+    pub fn new(consensus: &'a Consensus, beats: Outbox, votes: Outbox) -> Self {
         let now = consensus.now();
         let situation = Situation {
             term: 0,
@@ -80,7 +82,7 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
                 _ = terms.changed() => {}
                 beat = beats.recv() => {
                     let (peer, bytes) = beat.map_err(|_| ReplicaError::EngineStopped)?;
-                    if let (Some(place), Ok(news)) = (place_of(self.consensus, &peer), News::decode(bytes.into())) {
+                    if let (Some(place), Ok(news)) = (self.consensus.place_of(&peer), News::from_bytes(bytes.into())) {
                         self.take(place, &news);
                     }
                 }
@@ -183,7 +185,7 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
         wanted.iter().for_each(|hash| drop(consensus.body(hash)));
         for (place, request) in consensus.with_entries(|bodies, find| bodies.requests(&peers, &find, now)) {
             metrics::counter!("bulletin_fetches_total").increment(1);
-            (consensus.send)(place, request.encode(), true);
+            consensus.send(place, request.to_bytes(), true);
         }
         if !journal.has_room() {
             return;
@@ -198,15 +200,11 @@ impl<'a, S: Sender<PublicKey = PublicKey>> Liaison<'a, S> {
             if self.uninformed >> place & 1 == 1 {
                 news.holds.extend(self.watch.large_entries());
             }
-            self.beats.send(Recipients::One(keys[place].clone()), news.encode(), true);
+            self.beats.send(Recipients::One(keys[place].clone()), news.to_bytes(), true);
         }
         self.uninformed = 0;
         journal.sync();
     }
-}
-
-fn place_of(consensus: &Consensus, peer: &PublicKey) -> Option<usize> {
-    consensus.keys.iter().position(|key| key == peer).filter(|place| *place != consensus.me)
 }
 
 /// Takes outlines, and answers those who want a block, until the channel closes.
@@ -215,8 +213,8 @@ pub(super) async fn trade_blocks(consensus: &Consensus, mut blocks: impl Receive
     // Each peer may fetch at twice the log's rate. This is how far it has spent that.
     let mut spent_until = vec![consensus.now(); consensus.keys.len()];
     while let Ok((peer, bytes)) = blocks.recv().await {
-        let (Some(place), now) = (place_of(consensus, &peer), consensus.now()) else { continue };
-        match AboutBlock::decode(bytes.into()) {
+        let (Some(place), now) = (consensus.place_of(&peer), consensus.now()) else { continue };
+        match AboutBlock::from_bytes(bytes.into()) {
             Ok(AboutBlock::Outline(outline)) => {
                 let hash = outline.hash;
                 lock(bodies).offered(place, outline, now);
@@ -236,7 +234,7 @@ pub(super) async fn trade_blocks(consensus: &Consensus, mut blocks: impl Receive
                         .outline(|at, _, _| places.is_empty() || places.binary_search(&(at as u32)).is_ok());
                     let time = Duration::from_secs(answer.len() as u64) / node.cluster.bytes_per_s.get() / 2;
                     spent_until[place] = spent_until[place].max(now) + time;
-                    (consensus.send)(place, answer, false);
+                    consensus.send(place, answer, false);
                 }
             }
             Ok(AboutBlock::Want { .. }) | Err(_) => {}

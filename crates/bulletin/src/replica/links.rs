@@ -55,3 +55,21 @@ pub(super) async fn watch(
         sleep(LOOK_EVERY).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::calls;
+
+    /// A call holds its caller's line for up to 2 s, which is 20 looks.
+    #[test]
+    fn each_of_two_replicas_soon_has_the_line_to_itself() {
+        for offset in 0..800 {
+            let has_the_line = |is_first: bool, look: u32| {
+                let others = look + offset..look + offset + 20;
+                calls(is_first, look + 20) && !others.into_iter().any(|it| calls(!is_first, it))
+            };
+            assert!((0..80).any(|look| has_the_line(true, look)), "the first, at {offset}");
+            assert!((0..160).any(|look| has_the_line(false, look)), "the second, at {offset}");
+        }
+    }
+}

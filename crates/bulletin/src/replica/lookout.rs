@@ -371,6 +371,11 @@ impl Lookout {
             && (self.me + 1..=self.max_faulty).all(gives_way)
     }
 
+    /// Whether an echo has just come from it, however old.
+    pub fn hears(&self, place: usize, now: Instant) -> bool {
+        self.peers[place].echoed.is_some_and(|(_, came_at)| now - came_at < LEAST_PATIENCE)
+    }
+
     fn objects_to(&self, place: usize) -> bool {
         self.peers[self.me].beat.objections >> place & 1 == 1
     }

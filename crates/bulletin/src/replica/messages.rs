@@ -1,21 +1,24 @@
 //! What replicas say to one another beside the engine's votes and certificates.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
 
 use crate::{
     Hash,
-    block::{Malformed, Tagged, take_array, take_sized},
+    block::Tagged,
+    codec::{Field, fields, kinds},
 };
 
-/// Whether a replica could do with fewer beats and blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Mood {
-    #[default]
-    Resting,
-    /// It has entries to order.
-    Working,
-    /// Its application wants blocks even without entries.
-    Restless,
+kinds! {
+    /// Whether a replica could do with fewer beats and blocks.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub(super) enum Mood {
+        #[default]
+        0 => Resting,
+        /// It has entries to order.
+        1 => Working,
+        /// Its application wants blocks even without entries.
+        2 => Restless,
+    }
 }
 
 /// What one [lookout](super::lookout) tells another.
@@ -60,46 +63,16 @@ pub(super) struct News {
     pub pieces: Vec<Piece>,
 }
 
-impl News {
-    pub fn encode(&self) -> Bytes {
-        let (mut out, Beat { clock_ms, echo_ms, objections, given_up, leads_from, mood }) =
-            (Vec::new(), self.beat);
-        [clock_ms, echo_ms, given_up, leads_from, self.time_ms].into_iter().for_each(|it| out.put_u64(it));
-        out.put_u32(objections);
-        out.put_u8(mood as u8);
-        out.put_u16(self.holds.len() as u16);
-        self.holds.iter().for_each(|it| out.put_u64(*it));
-        for Piece { height, offset, bytes } in &self.pieces {
-            out.put_u64(*height);
-            out.put_u32(*offset);
-            out.put_u32(bytes.len() as u32);
-            out.put_slice(bytes);
-        }
-        out.into()
-    }
+fields!(Beat { clock_ms, echo_ms, objections, given_up, leads_from; mood });
+fields!(Piece { height, offset; bytes });
+fields!(News { beat, time_ms, holds; pieces });
 
-    pub fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
-        let mut number = || bytes.try_get_u64();
-        let [clock_ms, echo_ms, given_up, leads_from, time_ms] =
-            [number()?, number()?, number()?, number()?, number()?];
-        let objections = bytes.try_get_u32()?;
-        let moods = [Mood::Resting, Mood::Working, Mood::Restless];
-        let mood = *moods.get(usize::from(bytes.try_get_u8()?)).ok_or(Malformed("an unknown mood"))?;
-        let beat = Beat { clock_ms, echo_ms, objections, given_up, leads_from, mood };
-        let holds = (0..bytes.try_get_u16()?).map(|_| bytes.try_get_u64()).collect::<Result<_, _>>()?;
-        let mut pieces = Vec::new();
-        while !bytes.is_empty() {
-            let (height, offset) = (bytes.try_get_u64()?, bytes.try_get_u32()?);
-            pieces.push(Piece { height, offset, bytes: take_sized(&mut bytes, usize::MAX)? });
-        }
-        Ok(Self { beat, time_ms, holds, pieces })
+kinds! {
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub(super) enum Part {
+        0 => Carried(append: Tagged),
+        1 => Named { tag: u64, hash: Hash },
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Part {
-    Carried(Tagged),
-    Named { tag: u64, hash: Hash },
 }
 
 /// A block in which some entries are only named, since the receiver should have them from their writers.
@@ -113,68 +86,14 @@ pub(super) struct Outline {
     pub parts: Vec<Part>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum AboutBlock {
-    Outline(Outline),
-    /// Asks for an outline that carries the entries at these places, which ascend. With none, it carries all.
-    Want {
-        hash: Hash,
-        places: Vec<u32>,
-    },
-}
+fields!(Outline { hash, height, timestamp_ms, parent; parts });
 
-/// In the place of an entry's length.
-const NAMED: u32 = u32::MAX;
-
-impl AboutBlock {
-    pub fn encode(&self) -> Bytes {
-        let mut out = Vec::new();
-        match self {
-            Self::Outline(Outline { hash, height, timestamp_ms, parent, parts }) => {
-                out.put_u8(0);
-                out.put_slice(hash);
-                out.put_u64(*height);
-                out.put_u64(*timestamp_ms);
-                out.put_slice(parent);
-                for part in parts {
-                    match part {
-                        Part::Carried(append) => append.write(&mut out),
-                        Part::Named { tag, hash } => {
-                            out.put_u64(*tag);
-                            out.put_u32(NAMED);
-                            out.put_slice(hash);
-                        }
-                    }
-                }
-            }
-            Self::Want { hash, places } => {
-                out.put_u8(1);
-                out.put_slice(hash);
-                places.iter().for_each(|place| out.put_u32(*place));
-            }
-        }
-        out.into()
-    }
-
-    pub fn decode(mut bytes: Bytes) -> Result<Self, Malformed> {
-        let (kind, hash) = (bytes.try_get_u8()?, take_array(&mut bytes)?);
-        match kind {
-            0 => {
-                let (height, timestamp_ms) = (bytes.try_get_u64()?, bytes.try_get_u64()?);
-                let (parent, mut parts) = (take_array(&mut bytes)?, Vec::new());
-                while !bytes.is_empty() {
-                    parts.push(if bytes.get(8..12) == Some(&NAMED.to_be_bytes()) {
-                        let (tag, _) = (bytes.get_u64(), bytes.get_u32());
-                        Part::Named { tag, hash: take_array(&mut bytes)? }
-                    } else {
-                        Part::Carried(Tagged::read(&mut bytes)?)
-                    });
-                }
-                Ok(Self::Outline(Outline { hash, height, timestamp_ms, parent, parts }))
-            }
-            1 => Ok(Self::Want { hash, places: std::iter::from_fn(|| bytes.try_get_u32().ok()).collect() }),
-            _ => Err(Malformed("an unknown kind of message")),
-        }
+kinds! {
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub(super) enum AboutBlock {
+        0 => Outline(outline: Outline),
+        /// Asks for an outline that carries the entries at these places, which ascend. With none, it carries all.
+        1 => Want { hash: Hash, places: Vec<u32> },
     }
 }
 
@@ -203,10 +122,10 @@ mod tests {
             parts,
         });
         let want = AboutBlock::Want { hash: [1; 32], places: vec![0, 5] };
-        assert_eq!(News::decode(news.encode()).as_ref(), Ok(&news));
+        assert_eq!(News::from_bytes(news.to_bytes()).as_ref(), Ok(&news));
         [&outline, &want]
             .into_iter()
-            .for_each(|it| assert_eq!(AboutBlock::decode(it.encode()).as_ref(), Ok(it)));
+            .for_each(|it| assert_eq!(AboutBlock::from_bytes(it.to_bytes()).as_ref(), Ok(it)));
 
         let mut rng = StdRng::seed_from_u64(0);
         let replica = serde_json::json!({ "name": "b0", "key": hex::encode([1; 32]), "peer_address": "a:1", "client_address": "a:2" });

@@ -12,7 +12,9 @@ use std::{
 
 use bytes::Bytes;
 use commonware_codec::Encode;
-use commonware_consensus::Viewable;
+use commonware_consensus::{Viewable, simplex::types::Certificate};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Message, Receiver};
 use tokio::io::AsyncWriteExt;
 
 use super::{bodies::Body, consensus::Consensus, node::Node};
@@ -80,6 +82,34 @@ pub(super) fn chain(node: &Node) -> Vec<Notarized> {
             .then(|| chain.into_iter().rev().take(MAX_BLOCKS).cloned().collect())
     };
     all.range(floor + 1..).rev().find_map(|(_, last)| down_from(last)).unwrap_or_default()
+}
+
+/// A starting engine's channel for certificates, on which such a chain comes before all else.
+#[derive(Debug)]
+pub(super) struct Preceded<R>(std::vec::IntoIter<Message<PublicKey>>, R);
+
+impl<R> Preceded<R> {
+    /// It seems to come from this peer.
+    pub fn new(chain: Vec<Notarized>, peer: &PublicKey, receiver: R) -> Self {
+        let message = |(it, _)| (peer.clone(), Certificate::Notarization(it).encode().into());
+        Self(Vec::from_iter(chain.into_iter().map(message)).into_iter(), receiver)
+    }
+}
+
+impl<R: Receiver<PublicKey = PublicKey>> Receiver for Preceded<R> {
+    type Error = R::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, R::Error> {
+        match self.0.next() {
+            Some(message) => Ok(message),
+            None => self.1.recv().await,
+        }
+    }
+
+    fn capacity(&self) -> std::num::NonZeroUsize {
+        self.1.capacity()
+    }
 }
 
 /// The last view of such a chain.

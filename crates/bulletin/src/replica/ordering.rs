@@ -10,19 +10,18 @@ use std::{
     time::Duration,
 };
 
-use commonware_codec::Encode;
+use commonware_actor::Unreliable;
 use commonware_consensus::{
     Viewable,
     simplex::{
         self,
         config::{Floor, ForwardPolicy, SkipPolicy},
         scheme::ed25519::Scheme,
-        types::Certificate,
     },
     types::{Epoch, ViewDelta},
 };
 use commonware_cryptography::{ed25519::PublicKey, sha256::Digest};
-use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
+use commonware_p2p::{Blocker, Receiver};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
     Metrics, Storage, Supervisor,
@@ -36,17 +35,15 @@ use super::{
     bodies::{Bodies, Body},
     consensus::Consensus,
     demands::Demands,
-    fetch,
-    held::Held,
     inventory::Inventory,
     journal::{Disk, Item},
     liaison::{Liaison, trade_blocks},
     lookout::Lookout,
     node::Node,
-    notarized,
+    notarized::{self, Preceded},
     observer::Observer,
+    outbox::Outbox,
     partitions::{JOURNAL, partition},
-    peers::Peers,
     proposer::Proposer,
     rota::{NEVER, Rota, term_of},
     runtime::{Host, Runtime},
@@ -59,27 +56,23 @@ use crate::{
 };
 
 /// The links to the other replicas, as channels.
-pub(super) struct Links<S, R, B> {
+pub(super) struct Links<R, B> {
     pub blocker: B,
-    pub votes: (S, R),
-    pub certificates: (S, R),
-    pub missing_certificates: (S, R),
-    pub blocks: (S, R),
-    pub beats: (S, R),
+    pub votes: (Outbox, R),
+    pub certificates: (Outbox, R),
+    pub missing_certificates: (Outbox, R),
+    pub blocks: (Outbox, R),
+    pub beats: (Outbox, R),
 }
 
 /// Serves what `storage` proves final, and votes once that is `safe`.
-pub(super) async fn take_part<E: Host, S, R>(
+pub(super) async fn take_part<E: Host, R: Receiver<PublicKey = PublicKey>>(
     runtime: Runtime<E>,
     storage: impl Storage + Metrics,
     node: Arc<Node>,
-    links: Links<S, R, impl Blocker<PublicKey = PublicKey>>,
+    links: Links<R, impl Blocker<PublicKey = PublicKey>>,
     safe: impl Future<Output = io::Result<()>>,
-) -> Result<Infallible, ReplicaError>
-where
-    S: Sender<PublicKey = PublicKey>,
-    R: Receiver<PublicKey = PublicKey>,
-{
+) -> Result<Infallible, ReplicaError> {
     let (cluster, timing) = (&node.cluster, node.config.timing());
     let scheme = Scheme::signer(&signing_domain(cluster), participants(cluster)?, node.key.clone());
     let (scheme, me) = scheme.zip(node.me).ok_or(ReplicaError::NotInCluster)?;
@@ -105,16 +98,14 @@ where
 
     let Links { blocker, mut votes, mut certificates, missing_certificates, blocks, mut beats } = links;
     let lookout = |floor| Lookout::new(me, keys.len(), timing, floor, node.timer.now(), node.now_ms());
-    let (journal, peers, sender) = (disk.journal.clone(), keys.clone(), blocks.0);
+    let journal = disk.journal.clone();
     let consensus = Arc::new(Consensus {
         node: node.clone(),
         me,
         keys: keys.clone(),
         rota: Rota::new(cluster)?,
         journal: journal.clone(),
-        send: Box::new(move |place, message, is_urgent| {
-            sender.clone().send(Recipients::One(peers[place].clone()), message, is_urgent);
-        }),
+        blocks: blocks.0,
         demands: Mutex::new(Demands::new(cluster, node.timer.now())),
         inventory: Mutex::new(Inventory::new(keys.len(), cluster.max_faulty())),
         bodies: Mutex::new(bodies),
@@ -156,16 +147,14 @@ where
         *lock(&consensus.lookout) = lookout(last_approved.unwrap_or(floor));
         consensus.rota.term.send_replace(term_of(floor + 1));
 
-        let held = |sender, is_urgent| Held { sender, journal: journal.clone(), is_urgent };
-        let (peers, timeout) =
-            (Peers::new(node.timer.clone()), Duration::from_millis(timing.leader_timeout_ms));
-        let [votes, mut certificates, missing_certificates] =
-            [(votes, true), (certificates, false), (missing_certificates, true)]
-                .map(|((sender, receiver), is_urgent)| (held(sender, is_urgent), peers.listen(receiver)));
-        let (peer, encode) = (&keys[(me + 1) % keys.len()], |it| Certificate::Notarization(it).encode());
-        certificates.1.first.extend(approved.into_iter().map(|(it, _)| (peer.clone(), encode(it).into())));
-        // A leader's timeout is about the longest round trip.
-        let missing_certificates = fetch::channel(missing_certificates, &peers, timeout * 5 / 4);
+        let held = |sender: Outbox, is_urgent| sender.held_by(journal.clone(), is_urgent);
+        let votes = (held(votes.0, true), votes.1);
+        let certificates = (
+            held(certificates.0, false),
+            Preceded::new(approved, &keys[(me + 1) % keys.len()], certificates.1),
+        );
+        let (requests, answers) = missing_certificates;
+        let missing_certificates = (sparing_the_silent(held(requests, true), consensus.clone()), answers);
         let announce = start::announce_the_log(&node, certificates.0.clone());
         let repeats = votes.0.clone();
         let proposer = Proposer::new(runtime.child("proposer"), consensus.clone());
@@ -189,7 +178,7 @@ where
             leader_timeout: NEVER,
             certification_timeout: 2 * NEVER,
             skip: SkipPolicy::Disabled,
-            timeout_retry: timeout,
+            timeout_retry: Duration::from_millis(timing.leader_timeout_ms),
             view_retention: ViewDelta::new(16),
             fetch_timeout: NZDuration!(Duration::from_millis(2 * timing.view_timeout_ms)),
             fetch_retry_delay: Duration::from_millis(50),
@@ -217,6 +206,18 @@ where
         () = trade_blocks(&consensus, blocks.1) => Err(ReplicaError::EngineStopped),
         stopped = vote => stopped,
     }
+}
+
+/// The engine asks one peer at a time for a certificate that it lacks, and waits long. When a request is rejected it tries
+/// another at once, so it is kept from asking those that have fallen silent.
+fn sparing_the_silent(requests: Outbox, consensus: Arc<Consensus>) -> Outbox {
+    requests.through(move |to, message, send| {
+        let (message, lookout) = (message.coalesce(), lock(&consensus.lookout));
+        // The library's messages start with a request's number, and then a 0 if they are that request.
+        let is_request = message.as_ref().get(8) == Some(&0);
+        let is_heard = |peer| consensus.place_of(peer).is_some_and(|it| lookout.hears(it, consensus.now()));
+        if is_request && !to.iter().any(is_heard) { Unreliable::Rejected } else { send(message.into()) }
+    })
 }
 
 async fn discard(receiver: &mut impl Receiver) {

@@ -6,7 +6,6 @@
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use tokio::{
-    io::AsyncWriteExt,
     sync::Mutex,
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
@@ -15,7 +14,7 @@ use tokio::{
 use super::{archive::Mark, node::Node};
 use crate::{
     Hash, Record,
-    survey::PATIENCE,
+    wire::PATIENCE,
     wire::{self, Request, Response},
 };
 
@@ -115,11 +114,7 @@ fn before(record: &Record, offset: u64, place: Cursor) -> Cursor {
 async fn mend(node: &Arc<Node>, place: Cursor) -> io::Result<Option<Cursor>> {
     let cluster = node.volume.borrow().cluster.clone();
     for address in cluster.sources().filter(|_| place.hash.is_some()) {
-        let fetch = async {
-            let (mut frames, mut write) = wire::connect(address, cluster.namespace).await?;
-            write.write_all(&Request::Follow { from: place.end.height }.frame()).await?;
-            wire::receive(&mut frames).await
-        };
+        let fetch = wire::ask(address, cluster.namespace, Request::Follow { from: place.end.height });
         let patience = PATIENCE + cluster.time_for_largest_block();
         let Ok(Ok(Response::Record(record))) = timeout(patience, fetch).await else { continue };
         let own = Arc::clone(node);

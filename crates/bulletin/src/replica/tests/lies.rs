@@ -11,6 +11,7 @@ use commonware_consensus::simplex::{
 use commonware_cryptography::sha256::Digest;
 
 use super::net::{BEATS, BLOCKS, Port, VOTES};
+use crate::codec::Field;
 use crate::{
     Cluster, Hash, ReplicaKey,
     block::RawBlock,
@@ -66,17 +67,17 @@ impl Liars {
         channel: usize,
         bytes: Bytes,
     ) -> Vec<Bytes> {
-        let news = || News::decode(bytes.clone()).unwrap();
+        let news = || News::from_bytes(bytes.clone()).unwrap();
         let forged = match (ports[from].fault.lie, ports[to].fault.lie, channel) {
             (Some(Lie::Sabotages), _, BEATS) => {
                 let mut news = news();
                 let view = ports[to].votes.last_key_value().map_or(0, |(view, _)| *view);
                 (news.beat.objections, news.beat.given_up, news.holds) = (u32::MAX, view + 100, Vec::new());
-                news.encode()
+                news.to_bytes()
             }
             (Some(Lie::Objects), _, BEATS) => {
                 let news = news();
-                News { beat: Beat { objections: u32::MAX, ..news.beat }, ..news }.encode()
+                News { beat: Beat { objections: u32::MAX, ..news.beat }, ..news }.to_bytes()
             }
             (Some(Lie::Sabotages), ..) | (Some(Lie::Withholds), _, BLOCKS) => return Vec::new(),
             (Some(Lie::Stuffs), _, BEATS) => {
@@ -87,11 +88,11 @@ impl Liars {
             (Some(Lie::Equivocates { dupes }), _, VOTES) => {
                 return self.votes(from, dupes >> to & 1 == 1, bytes);
             }
-            (_, Some(Lie::Censors), BEATS) => News { pieces: Vec::new(), ..news() }.encode(),
+            (_, Some(Lie::Censors), BEATS) => News { pieces: Vec::new(), ..news() }.to_bytes(),
             (_, Some(Lie::Stuffs), BEATS) => {
                 let mut news = news();
                 news.holds.extend(self.flattery.remove(&(from, to)).unwrap_or_default());
-                news.encode()
+                news.to_bytes()
             }
             _ => bytes,
         };
@@ -99,7 +100,7 @@ impl Liars {
     }
 
     fn twin(&mut self, bytes: Bytes) -> Bytes {
-        let Ok(AboutBlock::Outline(it)) = AboutBlock::decode(bytes.clone()) else { return bytes };
+        let Ok(AboutBlock::Outline(it)) = AboutBlock::from_bytes(bytes.clone()) else { return bytes };
         let parent = *self.twins.get(&it.parent).unwrap_or(&it.parent);
         let twin = Body::new(RawBlock::new(it.height, it.timestamp_ms + 1, parent, &[]));
         self.twins.insert(it.hash, twin.hash);

@@ -29,9 +29,10 @@ use super::{
     clock::{Processor, elapsed},
     lies::Liars,
 };
+use crate::codec::Field;
 use crate::{
     lock,
-    replica::{messages::News, ordering::Links, rota::term_of},
+    replica::{messages::News, ordering::Links, outbox, rota::term_of},
 };
 
 pub const VOTES: usize = 0;
@@ -130,7 +131,7 @@ impl Net {
             self.check_vote(from, &bytes);
         }
         if channel == BEATS {
-            let objections = News::decode(bytes.clone()).unwrap().beat.objections;
+            let objections = News::from_bytes(bytes.clone()).unwrap().beat.objections;
             if std::mem::replace(&mut self.ports[from].objections, objections) != objections {
                 println!("{:?}: replica {from} objects to {objections:03b}", elapsed());
             }
@@ -194,13 +195,13 @@ impl Net {
 }
 
 /// The links of a new run of this replica.
-pub fn links(net: &Arc<Mutex<Net>>, me: usize) -> Links<Outbox, Inbox, Bans> {
+pub fn links(net: &Arc<Mutex<Net>>, me: usize) -> Links<Inbox, Bans> {
     let (inboxes, receivers): (Vec<_>, Vec<_>) = (0..5).map(|_| mpsc::unbounded_channel()).unzip();
     lock(net).ports[me].inboxes = inboxes.try_into().ok();
     let mut channels = receivers
         .into_iter()
         .enumerate()
-        .map(|(channel, it)| (Outbox { net: net.clone(), me, channel }, Inbox(it)));
+        .map(|(channel, it)| (outbox::Outbox::new(Outbox { net: net.clone(), me, channel }), Inbox(it)));
     let [votes, certificates, missing_certificates, blocks, beats] =
         [(); 5].map(|()| channels.next().unwrap());
     Links {
