@@ -54,26 +54,26 @@ pub(crate) struct Market {
 pub(crate) struct Waits(BTreeMap<Txid, (FeeRate, Height)>);
 
 impl Waits {
-    /// Where blocks keep passing over an overdue one, the estimate is wrong. Its rate then doubles until they take it.
-    pub fn mark_passed_over(&mut self, needs: &mut [Need], market: &Market) {
+    /// Where blocks keep passing over an overdue one while others wait for them, the estimate is wrong. Its rate then
+    /// doubles until they take it. Where nothing waits, no fee would help.
+    pub fn mark_passed_over(&mut self, needs: &mut [Need], market: &Market, is_contested: bool) {
         let before = std::mem::take(&mut self.0);
-        for need in needs {
+        for need in needs.iter_mut().filter(|it| is_contested && it.is_pooled && market.is_met_by(it)) {
             let planned = &need.flight.planned;
             let packages =
                 need.children.iter().map(|(_, it)| FeeRate::paid(it.fees.ancestor, it.ancestor_vsize));
             let paid = packages.fold(FeeRate::paid(planned.fee, planned.vbytes), FeeRate::max);
-            let since = match before.get(&planned.txid) {
-                _ if !need.is_pooled || !market.is_met_by(need) => market.tip,
-                Some((rate, since)) if *rate == paid => *since,
-                None if need.children.is_empty() => planned.planned_tip,
-                _ => market.tip,
-            };
+            let since = before.get(&planned.txid).filter(|it| it.0 == paid).map_or(market.tip, |it| it.1);
             self.0.insert(planned.txid, (paid, since));
-            let is_passed_over = (need.is_urgent || planned.purpose == Purpose::Sweep)
-                && market.tip.since(planned.planned_tip) >= market.patience_blocks
-                && market.tip.since(since) >= MAX_BLOCKS_TO_MINE;
-            let doubled = (paid + paid).max(market.bid).min(market.max_rate);
-            need.own_bid = (is_passed_over && doubled > paid).then_some(doubled);
+            let bid = match market.tip.since(since) {
+                // A sweep pays less than payouts, so that alone may be why.
+                _ if !need.is_urgent && need.children.is_empty() && paid < market.bid => market.bid,
+                MAX_BLOCKS_TO_MINE.. => (paid + paid).max(market.bid).min(market.max_rate),
+                _ => paid,
+            };
+            let is_overdue = market.tip.since(planned.planned_tip) >= market.patience_blocks;
+            let is_awaited = need.is_urgent || planned.purpose == Purpose::Sweep;
+            need.own_bid = (is_overdue && is_awaited && bid > paid).then_some(bid);
         }
     }
 }

@@ -20,6 +20,9 @@ pub trait Node {
     /// What the mempool has of these transactions.
     fn entries(&mut self, txids: &[Txid]) -> Result<Vec<Option<MempoolEntry>>, Error>;
 
+    /// The size of the mempool.
+    fn waiting_vbytes(&mut self) -> Result<u64, Error>;
+
     /// Submits one transaction, or a parent and its child as a package. The inner error is the node's reason to refuse.
     fn submit(&mut self, transactions: &[Transaction]) -> Result<Result<(), String>, Error>;
 }

@@ -184,7 +184,8 @@ impl Sponsor {
             Guide::OwnNode(rate) => (Market::seen(state, tip, rate), needs::passed_over(state, tip, node)?),
         };
         needs::anchor_at_own_spends(&mut needs, self.key.script(), node)?;
-        self.waits.mark_passed_over(&mut needs, &market);
+        let is_contested = !needs.is_empty() && node.waiting_vbytes()? >= state.params().block_vbytes / 2;
+        self.waits.mark_passed_over(&mut needs, &market, is_contested);
         let max_vbytes = MAX_VBYTES.min(state.params().block_vbytes / 2);
         let limits = Limits { rate: market.bid, max_vbytes };
         let waiting: BTreeSet<Txid> =

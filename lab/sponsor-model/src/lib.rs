@@ -139,6 +139,10 @@ impl Node for Model<'_> {
         Ok(txids.iter().map(|txid| self.entry(*txid)).collect())
     }
 
+    fn waiting_vbytes(&mut self) -> Result<u64, Error> {
+        Ok(self.ledger.waiting_vbytes())
+    }
+
     /// A parent comes from the log, so only the child's signatures are verified.
     #[allow(clippy::disallowed_methods, reason = "the state machine has verified what the log holds")]
     fn submit(&mut self, transactions: &[Transaction]) -> Result<Result<(), String>, Error> {

@@ -128,6 +128,10 @@ impl Node for Rpc {
         answers.into_iter().map(|answer| if_any(answer, code::NOT_FOUND)).collect()
     }
 
+    fn waiting_vbytes(&mut self) -> Result<u64, Error> {
+        Ok(self.runtime.block_on(self.client.get_mempool_info())?.bytes)
+    }
+
     fn submit(&mut self, transactions: &[Transaction]) -> Result<Result<(), String>, Error> {
         let verdict = match transactions {
             [one] => self.runtime.block_on(self.client.send_raw_transaction(one)).map(|_| Ok(())),

@@ -146,7 +146,6 @@ fn a_sweep_that_blocks_keep_passing_over_is_raised_although_it_pays_the_estimate
     let sweep = town.world.planned().find(|planned| planned.purpose == Purpose::Sweep).unwrap().clone();
     town.market(110);
     town.world.market = federation::FeeRate::per_vb(100);
-    town.bid_beyond_the_estimate = Some(federation::FeeRate::per_vb(2 * 101));
     let patience = town.world.state.params().fee_patience_blocks;
     assert_eq!(town.blocks_to_mine(&[sweep], 2 * patience), Some(patience + 1));
     town.advance(60);
