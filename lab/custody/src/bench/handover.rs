@@ -1,18 +1,13 @@
 //! `custody bench handover`: how long withdrawals wait while the coins change hands.
 
-use std::{
-    fs::File,
-    io::{BufWriter, Write},
-    path::{Path, PathBuf},
-    process::exit,
-};
+use std::{path::PathBuf, process::exit};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::builder::ArgPredicate;
 use harness::{
     Devnet, Options, Role,
     bench::handover::{Plan, Report, Strike, replicas_traffic},
-    history::{ENDLESS, Wait},
+    history::ENDLESS,
     network::{Network, Places, Shape},
 };
 
@@ -40,9 +35,6 @@ pub struct Args {
     /// Drive the running devnet in this folder, instead of starting one.
     #[arg(long, value_name = "DIR", conflicts_with_all = ["devnet", "shape"])]
     attach: Option<PathBuf>,
-    /// Write every request's wait to this file, as CSV.
-    #[arg(long, value_name = "FILE")]
-    waits: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
     #[command(flatten, next_help_heading = "Devnet options")]
@@ -62,9 +54,6 @@ pub fn run(args: Args) -> Result<()> {
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.enable_all().on_thread_start(harness::load::favour_this_thread).build()?;
     let report = drive_devnet(runtime, unless_interrupted(measure(&args)))?;
-    if let Some(file) = &args.waits {
-        write_waits(file, &report.waits).with_context(|| format!("cannot write {}", file.display()))?;
-    }
     print(&report, args.format.json)?;
     report.violations.iter().for_each(|violation| eprintln!("{violation}"));
     eprintln!("worst_5s_p99_ms={:.1} sweep_s={:.2}", report.figures.worst_5s_p99_ms, report.figures.sweep_s);
@@ -88,11 +77,15 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
     let providers = options.providers || plan.shape.places == Some(Places::Providers);
     let options =
         &Options { addresses, providers, set: [&[step], &options.set[..]].concat(), ..options.clone() };
+    let founded = match options.assembled || plan.shape.places == Some(Places::Providers) {
+        true => Options { assembled: true, ..options.clone() },
+        false => options.clone().priced(),
+    };
     let devnet = match attach {
         Some(dir) => open(dir)?,
         None => Devnet::scratch(
             &binary,
-            &Options { spares, regions, link_mbit: plan.shape.link_mbit, ..options.clone().priced() },
+            &Options { spares, regions, link_mbit: plan.shape.link_mbit, ..founded },
         )?,
     };
     plan.check(&devnet)?;
@@ -158,14 +151,4 @@ fn print(report: &Report, json: bool) -> Result<()> {
 
 fn in_words(value: &str) -> &str {
     if value == "null" || value.parse() == Ok(ENDLESS) { "never" } else { value }
-}
-
-fn write_waits(file: &Path, waits: &[Wait]) -> Result<()> {
-    let mut out = BufWriter::new(File::create(file)?);
-    writeln!(out, "scheduled_s,wait_ms,send_lag_ms,acceptance_ms,planning_ms,ack_ms")?;
-    for Wait { scheduled_us, wait_ms, send_lag_ms, acceptance_ms, planning_ms, ack_ms, .. } in waits {
-        let scheduled_s = (scheduled_us - waits[0].scheduled_us) as f64 / 1e6;
-        writeln!(out, "{scheduled_s},{wait_ms},{send_lag_ms},{acceptance_ms},{planning_ms},{ack_ms}")?;
-    }
-    Ok(out.flush()?)
 }

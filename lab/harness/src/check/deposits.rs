@@ -8,11 +8,12 @@ use federation::{
     Amount, Body, Event, Height, Key, Position, Statement,
     deposits::{Deposit, HoldReason},
 };
+use rayon::prelude::*;
 
 use super::{keys::Activation, openings::Openings, terms::Terms};
 use crate::{
     History,
-    history::{LogBlock, addresses::OurAddress, ledger::Ledger},
+    history::{Listing, LogBlock, addresses::OurAddress, ledger::Ledger},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,9 +75,11 @@ pub(super) fn check(
     let log = read_log(history, terms, &mut found);
     check_grace_tips(history, terms, activations, &mut found);
     check_depth(history, &mut found);
-    check_chain(history, ledger, terms, &log, &mut found);
-    check_listings(history, &log, &mut found);
-    found
+    let ((), misreported): (_, Vec<_>) = rayon::join(
+        || check_chain(history, ledger, terms, &log, &mut found),
+        || history.listings.par_iter().flat_map_iter(|listing| check_listing(listing, &log)).collect(),
+    );
+    [found, misreported].concat()
 }
 
 fn read_log<'a>(history: &'a History, terms: &Terms, found: &mut Vec<String>) -> Log<'a> {
@@ -425,27 +428,26 @@ fn memo(output: &TxOut) -> Option<Fate> {
 }
 
 /// What gateways show must be what the log decided, and no held deposit may go unreported.
-fn check_listings(history: &History, log: &Log, found: &mut Vec<String>) {
-    for listing in &history.listings {
-        let mut listed = HashSet::new();
-        for &(coin, credited) in &listing.deposits {
-            let held = log.claims.get(&coin).map(|claim| matches!(claim.fate, Some(Fate::Held(_))));
-            if !listed.insert(coin) || (held != Some(!credited) && !log.released.contains(&coin)) {
-                found.push(format!("a gateway lists deposit {coin} twice, or not as the log has it"));
-            }
-        }
-        let is_known = |claim: &&Claim| {
-            let is_held =
-                matches!(claim.fate, Some(Fate::Held(_))) && !log.released.contains(&claim.deposit.outpoint);
-            claim.position > listing.history_after || is_held
-        };
-        let due = log.claims.values().filter(|claim| claim.position <= listing.position).filter(is_known);
-        for claim in
-            due.filter(|claim| claim.fate != Some(Fate::Reserve) && !listed.contains(&claim.deposit.outpoint))
-        {
-            found.push(format!("a gateway does not list deposit {}", claim.deposit.outpoint));
+fn check_listing(listing: &Listing, log: &Log) -> Vec<String> {
+    let (mut found, mut listed) = (Vec::new(), HashSet::new());
+    for &(coin, credited) in &listing.deposits {
+        let held = log.claims.get(&coin).map(|claim| matches!(claim.fate, Some(Fate::Held(_))));
+        if !listed.insert(coin) || (held != Some(!credited) && !log.released.contains(&coin)) {
+            found.push(format!("a gateway lists deposit {coin} twice, or not as the log has it"));
         }
     }
+    let is_known = |claim: &&Claim| {
+        let is_held =
+            matches!(claim.fate, Some(Fate::Held(_))) && !log.released.contains(&claim.deposit.outpoint);
+        claim.position > listing.history_after || is_held
+    };
+    let due = log.claims.values().filter(|claim| claim.position <= listing.position).filter(is_known);
+    for claim in
+        due.filter(|claim| claim.fate != Some(Fate::Reserve) && !listed.contains(&claim.deposit.outpoint))
+    {
+        found.push(format!("a gateway does not list deposit {}", claim.deposit.outpoint));
+    }
+    found
 }
 
 #[cfg(test)]

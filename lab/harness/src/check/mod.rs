@@ -21,6 +21,7 @@ mod withdrawals;
 
 use std::fmt;
 
+use rayon::prelude::*;
 use serde::Serialize;
 
 pub(crate) use self::prices::{bid_in_a_lag, highest_bid};
@@ -66,41 +67,28 @@ pub fn check(history: &History) -> Vec<Violation> {
     let ledger = Ledger::of(history);
     let ceremonies = keys::activations(history);
     let (terms, false_amendments) = amendments::follow(history, &ceremonies);
-    let parts = [
-        (Promise::P1, coins::check(history, &ledger)),
-        (
-            Promise::P2,
-            [
-                keys::check(history, &terms, &ceremonies),
-                false_amendments,
-                disbursements::check(history, &ceremonies),
-            ]
-            .concat(),
-        ),
-        (
-            Promise::P3,
-            [deposits::check(history, &ledger, &terms, &ceremonies), prices::check_deposits(history, &terms)]
-                .concat(),
-        ),
-        (
-            Promise::P4,
-            [
-                withdrawals::check(history, &ledger),
-                clocks::check(history, &ledger),
-                form::check(history, &ledger),
-                books::check(history),
-                books::check_floor(history, &terms),
-                prices::check_withdrawals(history, &terms),
-                prices::check_transfers(history, &terms),
-                brake::check_limit(history, &terms),
-                brake::check_pause(history, &ceremonies),
-            ]
-            .concat(),
-        ),
-        (Promise::P5, secrets::check(history, &ledger, &ceremonies)),
+    let parts: &[(Promise, &(dyn Fn() -> Vec<String> + Sync))] = &[
+        (Promise::P1, &|| coins::check(history, &ledger)),
+        (Promise::P2, &|| keys::check(history, &terms, &ceremonies)),
+        (Promise::P2, &|| false_amendments.clone()),
+        (Promise::P2, &|| disbursements::check(history, &ceremonies)),
+        (Promise::P3, &|| deposits::check(history, &ledger, &terms, &ceremonies)),
+        (Promise::P3, &|| prices::check_deposits(history, &terms)),
+        (Promise::P4, &|| withdrawals::check(history, &ledger)),
+        (Promise::P4, &|| clocks::check(history, &ledger)),
+        (Promise::P4, &|| form::check(history, &ledger)),
+        (Promise::P4, &|| books::check(history)),
+        (Promise::P4, &|| books::check_floor(history, &terms)),
+        (Promise::P4, &|| prices::check_withdrawals(history, &terms)),
+        (Promise::P4, &|| prices::check_transfers(history, &terms)),
+        (Promise::P4, &|| brake::check_limit(history, &terms)),
+        (Promise::P4, &|| brake::check_pause(history, &ceremonies)),
+        (Promise::P5, &|| secrets::check(history, &ledger, &ceremonies)),
     ];
-    let label = |(promise, found): (Promise, Vec<String>)| {
-        found.into_iter().take(MAX_VIOLATIONS_PER_PROMISE).map(move |detail| Violation { promise, detail })
+    let run = |&(promise, part): &(Promise, &(dyn Fn() -> Vec<String> + Sync))| {
+        part().into_iter().map(move |detail| Violation { promise, detail })
     };
-    parts.into_iter().flat_map(label).collect()
+    let found: Vec<Violation> = parts.par_iter().with_max_len(1).flat_map_iter(run).collect();
+    let by_promise = found.chunk_by(|one, next| one.promise == next.promise);
+    by_promise.flat_map(|all| all.iter().take(MAX_VIOLATIONS_PER_PROMISE)).cloned().collect()
 }

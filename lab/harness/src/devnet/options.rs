@@ -2,9 +2,10 @@
 
 use std::{fmt::Display, path::PathBuf};
 
+use bitcoin::Network;
 use clap::{Args, Command, FromArgMatches, builder::ArgPredicate, value_parser};
 use federation::Params;
-use operator::links::Links;
+use operator::{founding::usual_params, links::Links};
 use serde::{Serialize, de::DeserializeOwned};
 use threshold::MAX_MEMBERS;
 use toml::{Table, Value};
@@ -14,6 +15,8 @@ use toml::{Table, Value};
 const REGIONS_BATCH_INTERVAL_MS: u64 = 25;
 
 const SHORT_SEASONING_BLOCKS: u64 = 4;
+/// What the founders are taken to have, unless links are capped.
+const FAST_LINK_MBIT: u32 = 2_000;
 const LEDGER_CALL_MS: u64 = 10;
 
 /// The ledger's config fields that the devnet chooses itself.
@@ -101,6 +104,11 @@ pub struct Options {
     /// With --ledger-nodes own: how long each submission to such a node takes [default: 10].
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=60_000))]
     pub ledger_call_ms: Option<u64>,
+    // Turn it on for any figure that is to be published. It is off because deposits then mature, and so old keys retire, a
+    // minute later. It only measures (journal/220-the-run-measured.md).
+    /// Take the parameters that `genesis assemble` gives for links of 2,000 Mbit/s, and not a plain devnet's.
+    #[arg(long)]
+    pub assembled: bool,
     /// The links' speed in Mbit/s, if the log's budget must suit them. It caps nothing by itself.
     #[arg(skip)]
     pub link_mbit: Option<u32>,
@@ -185,10 +193,28 @@ impl Options {
         coins: usize,
     ) -> Result<(Params, ledger::Config), Usage> {
         let (set, ledger) = self.apply(&Params::default(), &ledger)?;
+        let usual = if self.assembled { self.as_assembled()? } else { self.plain(&set) };
+        // The coins that were asked for are not merged.
+        let suited = Params { max_coins: usual.max_coins.max(coins as u64 * 5 / 4), ..usual };
+        let (params, ledger) = self.apply(&suited, &ledger)?;
+        params.check().map_err(|error| Usage(error.to_string()))?;
+        ledger.check().map_err(|error| Usage(error.to_string()))?;
+        Ok((params, ledger))
+    }
+
+    fn as_assembled(&self) -> Result<Params, Usage> {
+        let (names, all) = (table(&Params::default()), [self.link_settings(), self.set.clone()].concat());
+        let settings =
+            all.iter().filter_map(|it| it.split_once('=')).filter(|(name, _)| names.contains_key(*name));
+        let settings = Vec::from_iter(settings.map(|(name, value)| (name.to_owned(), value.to_owned())));
+        usual_params(Network::Regtest, &settings).map_err(|error| Usage(format!("--set: {error}")))
+    }
+
+    fn plain(&self, set: &Params) -> Params {
         let paced = set.clone().paced();
         let is_batched_by_log =
             self.has_regions() && paced.batch_interval_ms == Params::default().batch_interval_ms;
-        let suited = Params {
+        Params {
             batch_interval_ms: if is_batched_by_log {
                 REGIONS_BATCH_INTERVAL_MS
             } else {
@@ -201,20 +227,15 @@ impl Options {
             } else {
                 set.reorg_memory_blocks
             },
-            // The coins that were asked for are not merged.
-            max_coins: set.max_coins.max(coins as u64 * 5 / 4),
             ..paced
-        };
-        let (params, ledger) = self.apply(&suited, &ledger)?;
-        params.check().map_err(|error| Usage(error.to_string()))?;
-        ledger.check().map_err(|error| Usage(error.to_string()))?;
-        Ok((params, ledger))
+        }
     }
 
     fn link_settings(&self) -> Vec<String> {
         let (members, replicas) = (self.signers.into(), self.replicas.into());
         let readers = usize::from(self.signers + self.spares + self.gateways + self.sponsors);
-        let settings = self.link_mbit.map(|mbit| Links { mbit, members, readers, replicas }.settings());
+        let mbit = self.link_mbit.or(self.assembled.then_some(FAST_LINK_MBIT));
+        let settings = mbit.map(|mbit| Links { mbit, members, readers, replicas }.settings());
         settings.into_iter().flatten().map(|(name, value)| format!("{name}={value}")).collect()
     }
 
@@ -308,6 +329,19 @@ mod tests {
         assert_eq!(chosen(Options::default().priced()), (125, 4, 4));
         assert_eq!(chosen(Options::default().with("seasoning_blocks", 9).priced()), (125, 9, 9));
         assert_eq!(chosen(Options::default().with("reorg_memory_blocks", 2).priced()), (125, 4, 2));
+    }
+
+    #[test]
+    fn an_assembled_devnet_has_the_founders_parameters() {
+        let options =
+            Options { signers: 100, replicas: 7, providers: true, assembled: true, ..Options::default() };
+        let (params, ledger) =
+            parameters(options.with("block_timing", "exponential").with("reorg_memory_blocks", 9)).unwrap();
+        let settings =
+            [("log_bytes_per_s", "8000000"), ("phase_deadline_ms", "10000"), ("reorg_memory_blocks", "9")];
+        let settings = settings.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        assert_eq!(params, usual_params(Network::Regtest, &settings).unwrap());
+        assert_eq!((params.seasoning_blocks, &table(&ledger)["block_timing"]), (9, &"exponential".into()));
     }
 
     #[test]

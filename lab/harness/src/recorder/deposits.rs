@@ -1,14 +1,17 @@
 //! Reads a gateway's whole list of deposits.
 
 use anyhow::Result;
+use bitcoin::OutPoint;
 use client::{
     Client,
-    api::{Deposit, DepositQuery, Page},
+    api::{Deposit, DepositQuery, DepositStatus},
 };
 use federation::Event;
 
 use super::pages::{Guesses, numbered};
 use crate::history::LogBlock;
+
+const PAGES_AT_ONCE: usize = 48;
 
 pub(super) fn guess_cursors(log: &[LogBlock]) -> Guesses {
     let mut guesses = Guesses::default();
@@ -18,22 +21,28 @@ pub(super) fn guess_cursors(log: &[LogBlock]) -> Guesses {
     guesses
 }
 
-pub(super) async fn read(gateway: &Client, guesses: &Guesses) -> Result<Vec<Deposit>> {
-    let mut ahead = guesses.fetch(|after| page_after(gateway, Some(after))).await;
+/// Each deposit, and whether it is shown as credited.
+type Listed = Vec<(OutPoint, bool)>;
+
+pub(super) async fn read(gateway: &Client, guesses: &Guesses) -> Result<Listed> {
+    let mut ahead = guesses.fetch(PAGES_AT_ONCE, |after| page_after(gateway.clone(), Some(after))).await;
     let (mut all, mut after) = (Vec::new(), None);
     loop {
-        let page = match after.as_ref().and_then(|after| ahead.remove(after)) {
+        let (items, next) = match after.as_ref().and_then(|after| ahead.remove(after)) {
             Some(page) => page,
-            None => page_after(gateway, after).await?,
+            None => page_after(gateway.clone(), after).await?,
         };
-        if page.items.is_empty() {
+        if items.is_empty() {
             return Ok(all);
         }
-        all.extend(page.items);
-        after = Some(page.next);
+        all.extend(items);
+        after = Some(next);
     }
 }
 
-async fn page_after(gateway: &Client, after: Option<String>) -> Result<Page<Deposit>> {
-    Ok(gateway.deposits(&DepositQuery { after, ..Default::default() }).await?)
+/// With the cursor that follows it.
+async fn page_after(gateway: Client, after: Option<String>) -> Result<(Listed, String)> {
+    let page = gateway.deposits(&DepositQuery { after, ..Default::default() }).await?;
+    let describe = |it: &Deposit| (OutPoint::new(it.txid, it.vout), it.status == DepositStatus::Credited);
+    Ok((page.items.iter().map(describe).collect(), page.next))
 }

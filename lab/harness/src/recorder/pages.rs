@@ -6,12 +6,11 @@
 use std::collections::HashMap;
 
 use federation::Event;
-use futures::{StreamExt, stream};
+use tokio::task::JoinSet;
 
 use crate::history::LogBlock;
 
 const PAGE_ITEMS: usize = 1_000;
-const PAGES_AT_ONCE: usize = 16;
 /// A cursor is a position, followed by this many bits for the event's place in its block.
 const EVENT_BITS: u32 = 24;
 
@@ -34,13 +33,26 @@ impl Guesses {
         self.cursors.extend(self.items.is_multiple_of(PAGE_ITEMS).then(|| cursor.to_string()));
     }
 
-    /// The page after each, by its cursor. Those that fail are left to be read again in their turn.
-    pub(super) async fn fetch<P, E, F>(&self, page_after: impl Fn(String) -> F) -> HashMap<String, P>
+    /// The page after each, by its cursor. Those that fail are left to be read again in their turn. Each is a task, since
+    /// one thread takes minutes to parse the lists of five gateways.
+    pub(super) async fn fetch<P, E, F>(
+        &self,
+        at_once: usize,
+        page_after: impl Fn(String) -> F,
+    ) -> HashMap<String, P>
     where
-        F: Future<Output = Result<P, E>>,
+        F: Future<Output = Result<P, E>> + Send + 'static,
+        P: Send + 'static,
     {
-        let reads = Vec::from_iter(self.cursors.iter().cloned().map(page_after));
-        let pages: Vec<_> = stream::iter(reads).buffered(PAGES_AT_ONCE).collect().await;
-        self.cursors.iter().zip(pages).filter_map(|(after, page)| Some((after.clone(), page.ok()?))).collect()
+        let (mut pages, mut reads) = (HashMap::new(), JoinSet::new());
+        let mut cursors = self.cursors.iter();
+        loop {
+            for after in cursors.by_ref().take(at_once - reads.len()).cloned() {
+                let page = page_after(after.clone());
+                reads.spawn(async move { Some((after, page.await.ok()?)) });
+            }
+            let Some(read) = reads.join_next().await else { return pages };
+            pages.extend(read.expect("reading a page never panics"));
+        }
     }
 }

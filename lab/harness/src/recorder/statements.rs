@@ -18,6 +18,8 @@ use crate::history::LogBlock;
 
 const ACCOUNTS_PER_KIND: usize = 100;
 const READS_AT_ONCE: usize = 64;
+/// For each of those.
+const PAGES_AT_ONCE: usize = 16;
 
 fn concerned(event: &Event) -> Option<Key> {
     match event {
@@ -66,11 +68,13 @@ pub(super) async fn read(gateway: &Client, sample: &BTreeMap<Key, Guesses>) -> R
 
 /// All that there was at the first page's position. No other page is fetched before that one, so none is older.
 async fn whole(gateway: &Client, account: &Key, guesses: &Guesses) -> Result<Statement, client::Error> {
-    let page_after =
-        async |after| gateway.statement(account, &StatementQuery { after, ..Default::default() }).await;
+    let page_after = |after| {
+        let (gateway, account) = (gateway.clone(), *account);
+        async move { gateway.statement(&account, &StatementQuery { after, ..Default::default() }).await }
+    };
     let mut whole = page_after(None).await?;
     let (mut ahead, mut is_at_the_end) =
-        (guesses.fetch(|after| page_after(Some(after))).await, whole.items.is_empty());
+        (guesses.fetch(PAGES_AT_ONCE, |after| page_after(Some(after))).await, whole.items.is_empty());
     while !is_at_the_end {
         let page = match ahead.remove(&whole.next) {
             Some(page) => page,

@@ -79,7 +79,7 @@ impl Bots {
     ) -> Result<Self> {
         let mut process = Self::reach(devnet, at).await?;
         let bots = Depositors { seed: Digest(rand::random()), count: BOTS as u64 };
-        recorder.open_accounts(&bots.accounts()).await?;
+        recorder.open_accounts(&bots.accounts(), true).await?;
         let state = recorder.state();
         let (federation, network) = (*state.id(), state.network());
         process.tell(&Orders { gateways: gateways.to_vec(), federation, network, bots, seed }).await?;

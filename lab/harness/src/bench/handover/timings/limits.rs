@@ -123,8 +123,8 @@ pub(super) fn write(
         let (computed_s, processors) = arithmetic(story, &sweeping, &struck);
         let arithmetic =
             format!("the {} s that signers computed, on their {processors} processors", number(computed_s));
-        let ends_s =
-            sweep_s.max(params.grace_blocks as f64 * block_s) + params.confirmation_depth as f64 * block_s;
+        let ends_s = sweep_s.max((params.grace_blocks + params.seasoning_blocks) as f64 * block_s)
+            + params.confirmation_depth as f64 * block_s;
         rows.extend([
             row(
                 "Key generation, s",
@@ -143,7 +143,7 @@ pub(super) fn write(
                 "The handover, s",
                 figures.handover_s,
                 keygen_s + ends_s,
-                "key generation, the longer of the sweep and the grace window, and the blocks that bury both",
+                "key generation, the longer of the sweep and the grace window with its deposits' seasoning, and the blocks that bury both",
             ),
         ]);
     }
