@@ -16,9 +16,10 @@ use crate::{
 };
 
 /// About 150 kB: half of it can be ordered while the other half is being read.
-const WINDOW_OUTPUTS: usize = 2_000;
-/// An ordinary block's one chunk is small, and after an outage many are wanted.
-const WINDOW_CHUNKS: usize = 16;
+const LEAST_WINDOW_OUTPUTS: usize = 2_000;
+/// A wider log has one output in the window for each so many bytes a second, which is 75 ms of its budget. The default then
+/// keeps up with a full ledger block a second, even across regions.
+const BUDGET_PER_OUTPUT: u64 = 1_000;
 
 /// The chunks that the log waits for.
 #[derive(Default)]
@@ -33,19 +34,23 @@ impl Chunks {
     pub fn post(&mut self, step: &mut Step, chain: &Chain, rank: usize, patience: Duration) {
         let state = step.state;
         let (mut window, mut outputs) = (Vec::new(), 0);
-        for (block, digest) in state.wanted_chunks().take(WINDOW_CHUNKS) {
+        let most = LEAST_WINDOW_OUTPUTS.max((state.params().log_bytes_per_s / BUDGET_PER_OUTPUT) as usize);
+        // An ordinary block's one chunk is small, and after an outage many are wanted.
+        for (block, digest) in state.wanted_chunks().take(2 * most / OUTPUTS_PER_CHUNK) {
             let Some(held) = chain.outputs_in(block) else { continue };
             let is_last = block.chunks.last() == Some(digest);
             let full_chunks = block.chunks.len() - 1;
             let rest = held.saturating_sub(full_chunks * OUTPUTS_PER_CHUNK).min(OUTPUTS_PER_CHUNK);
             let with_it = outputs + if is_last { rest } else { OUTPUTS_PER_CHUNK };
-            if with_it > WINDOW_OUTPUTS {
+            if with_it > most {
                 break;
             }
             outputs = with_it;
             window.push((block.height, *digest));
         }
-        let length = CHUNK_PATIENCE + patience + CHUNK_PATIENCE_PER_OUTPUT * outputs as u32;
+        let length = CHUNK_PATIENCE
+            + patience
+            + CHUNK_PATIENCE_PER_OUTPUT * (outputs * LEAST_WINDOW_OUTPUTS / most) as u32;
         self.waves.advance(step, window.iter().map(|(_, digest)| (*digest, length)));
         self.posts.retain(|digest, _| self.waves.has_come(digest, 0));
         for (height, digest) in window {
