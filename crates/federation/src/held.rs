@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,13 +12,14 @@ use crate::{
     books::Tally,
     coin::Coin,
     deposits::{Held, Place},
+    page::Page,
+    paged_map::PagedMap,
     steps::step,
 };
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct HeldDeposits {
-    #[serde(deserialize_with = "crate::decode_map")]
-    all: OrdMap<OutPoint, Held>,
+    all: PagedMap<OutPoint, Held>,
     /// No snapshot holds this: [`HeldDeposits::reindex`] works it out.
     #[serde(skip)]
     index: Index,
@@ -97,7 +98,16 @@ fn first_outpoint() -> OutPoint {
 
 impl HeldDeposits {
     pub(crate) fn new(min_deposit: Amount) -> Self {
-        Self { all: OrdMap::new(), index: Index { min_deposit, ..Index::default() } }
+        Self { all: PagedMap::default(), index: Index { min_deposit, ..Index::default() } }
+    }
+
+    pub(crate) fn pages(&self) -> Vec<&Page> {
+        self.all.pages()
+    }
+
+    /// Gives those in a snapshot their pages. `None` if they do not fit.
+    pub(crate) fn fill(&mut self, pages: Vec<Page>, min_deposit: Amount) -> Option<()> {
+        self.all.fill(pages).map(|()| _ = self.reindex(min_deposit))
     }
 
     /// Works out what a snapshot leaves out, and says whether that is what was kept.
@@ -162,19 +172,22 @@ impl HeldDeposits {
 
     pub(crate) fn insert(&mut self, held: Held) {
         self.index.count(&held, true);
-        self.all.insert(held.deposit.outpoint, held);
+        self.all.set(held.deposit.outpoint, Some(held));
     }
 
     pub(crate) fn remove(&mut self, deposit: &OutPoint) -> Option<Held> {
-        self.all.remove(deposit).inspect(|held| self.index.count(held, false))
+        let held = self.all.get(deposit)?.clone();
+        self.index.count(&held, false);
+        self.all.set(*deposit, None);
+        Some(held)
     }
 
     /// Changes a deposit, if it is held.
     pub(crate) fn update(&mut self, deposit: &OutPoint, change: impl FnOnce(&mut Held)) {
-        if let Some(held) = self.all.get_mut(deposit) {
-            self.index.count(held, false);
-            change(held);
-            self.index.count(held, true);
+        if let Some(mut held) = self.all.get(deposit).cloned() {
+            self.index.count(&held, false);
+            change(&mut held);
+            self.insert(held);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bitcoin::Network;
+use bitcoin::{Network, OutPoint};
 use imbl::Vector;
 
 use crate::{
@@ -13,11 +13,11 @@ use crate::{
     block_space::BlockSpace,
     ceremony::Ceremony,
     coin::Coin,
+    deposits::Held,
     dust::DustAddresses,
     early::Named,
     epochs::Epochs,
     governance::Motions,
-    held::HeldDeposits,
     orders::UsedOrders,
     pause::AccountPauses,
     planner::{LeftCoins, Turns},
@@ -32,14 +32,16 @@ type Head = (Rules, Vec<Digest>, Digest, Network, [u64; 32]);
 /// The fields from there up to the held deposits.
 type Start = (
     (Vector<Arc<Volume>>, Position, Timestamp, Uptime, RecentBlocks, Motions),
-    (Vector<Arc<Ceremony>>, Epochs, Bequests, Settlement, Accounts, HeldDeposits),
+    (Vector<Arc<Ceremony>>, Epochs, Bequests, Settlement, Accounts),
 );
 
-/// The snapshot in today's encoding. That has another parameter, no coins to move after the held deposits, and more at its end.
+/// The snapshot in today's encoding. That has another parameter, the held deposits as changes, no coins to move after them, and more at its end.
 pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     let (_, body) = postcard::take_from_bytes::<Head>(snapshot).ok()?;
     let (_, rest) = postcard::take_from_bytes::<Start>(body).ok()?;
-    let (_, end) = postcard::take_from_bytes::<Vec<Coin>>(rest).ok()?;
+    let ((held, _), end) = postcard::take_from_bytes::<(Vec<(OutPoint, Held)>, Vec<Coin>)>(rest).ok()?;
+    let held =
+        crate::encode(&(Vec::from_iter(held.iter().map(|(deposit, it)| (deposit, Some(it)))), None::<()>));
     let added = crate::encode(&(
         DustAddresses::default(),
         Named::default(),
@@ -51,7 +53,7 @@ pub(crate) fn convert(snapshot: &[u8]) -> Option<Vec<u8>> {
     ));
     let (head, param) =
         (&snapshot[..snapshot.len() - body.len()], crate::encode(&Params::default().payouts_per_turn));
-    with_no_shares(&[head, &param, &body[..body.len() - rest.len()], end, &added].concat())
+    with_no_shares(&[head, &param, &body[..body.len() - rest.len()], &held, end, &added].concat())
 }
 
 /// Adds the list of other parts' pages, which is empty: only accounts had any.

@@ -299,3 +299,29 @@ fn a_member_whose_state_differs_has_no_say_in_the_market() {
     all_report(&mut world, 2..3, report);
     assert_eq!(world.state.market_fee_rate(), FeeRate::per_vb(9));
 }
+
+#[test]
+fn a_flood_of_deposits_brings_a_snapshot_nearer_than_its_few_entries_would() {
+    let mut world = World::funded(Params::default(), &[BTC]);
+    let before = world.state.until_snapshot();
+    world.pay(&world.address(0), &[100_000; 5_000], None);
+    world.settle();
+    let counted = before - world.state.until_snapshot();
+    assert!((5_000 * 36 / 256..5_000).contains(&counted), "{counted}");
+}
+
+#[test]
+fn a_snapshot_writes_only_the_held_deposits_that_are_new() {
+    let mut world = World::funded(Params::default(), &[BTC]);
+    let mut hold = |count| {
+        world.pay(&world.address(0), &vec![5_000; count], None);
+        world.settle();
+        world.state.clone()
+    };
+    let (before, after) = (hold(16_400), hold(100));
+    let known = Vec::from_iter(before.pages().map(|page| page.name()));
+    let new = after.pages().filter(|page| !known.contains(&page.name()));
+    let written = after.snapshot().len() + new.map(|page| page.bytes().len()).sum::<usize>();
+    assert!(after.held_deposits().count() == 16_500 && written < 200_000, "{written}");
+    assert_eq!(after.restore(&after.snapshot()).unwrap().books(), after.books());
+}

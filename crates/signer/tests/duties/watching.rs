@@ -144,6 +144,16 @@ fn a_flood_of_deposits_is_posted_once_although_each_chunk_is_slow_to_arrive() {
 }
 
 #[test]
+fn a_full_block_of_deposits_takes_few_rounds_of_the_log() {
+    let [quick, slow] = [0, 1_000].map(|delay| {
+        let mut world = World::unfounded(4, 4, 22_000);
+        world.chunk_delay = ms(delay);
+        world.found(22_000).net.now
+    });
+    assert!(slow < quick + ms(6_000), "{quick:?}, and {slow:?} with a second for each round");
+}
+
+#[test]
 fn a_stalled_log_calls_up_no_stand_by() {
     let mut world = World::funded(8, 8, 100);
     world.withdraw(1_000);
