@@ -235,3 +235,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 196 | [Half of the blocks for a handover](196-half-of-the-blocks.md) | Payouts leave a sweep half of each block, and busy accounts leave others an eighth. | Yes |
 | 197 | [Reads apart from requests](197-reads-apart.md) | Streams share their pages, and a quote waits for no list. | Yes |
 | 198 | [Prices and deadlines](198-prices-and-deadlines.md) | Three designs against a crowd, and a second reading of turns. | Not built |
+| 220 | [The run, measured](220-the-run-measured.md) | The benchmark writes its waits first, and takes the founders' parameters. | Yes |

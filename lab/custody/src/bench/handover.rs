@@ -77,9 +77,10 @@ async fn measure(Args { plan, attach, devnet: options, .. }: &Args) -> Result<Re
     let providers = options.providers || plan.shape.places == Some(Places::Providers);
     let options =
         &Options { addresses, providers, set: [&[step], &options.set[..]].concat(), ..options.clone() };
-    let founded = match options.assembled || plan.shape.places == Some(Places::Providers) {
-        true => Options { assembled: true, ..options.clone() },
-        false => options.clone().priced(),
+    let founded = match plan.shape.places {
+        _ if options.assembled => options.clone(),
+        Some(Places::Providers) => Options { assembled: true, ..options.clone().priced() },
+        _ => options.clone().priced(),
     };
     let devnet = match attach {
         Some(dir) => open(dir)?,

@@ -151,7 +151,7 @@ fn a_handover_at_five_providers_of_which_one_is_lost() {
             format!("bench handover {size} --rate 10 --warm-up 0 --fault lose-provider --json {plan}");
         run(Command::new(CUSTODY).args(arguments.split(' ')), code)
     };
-    let output = bench("--network providers --set reorg_memory_blocks=4 --seed 6", 0);
+    let output = bench("--network providers --seed 6", 0);
     let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     let figure = |name: &str| report[name].as_f64().unwrap();
     assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");

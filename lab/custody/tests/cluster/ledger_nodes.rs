@@ -86,9 +86,8 @@ fn with_second_payout_beside_first(history: &History, other_node: bool, later_us
 fn a_handover_at_unequal_providers_of_which_one_is_lost_with_its_ledger_node() {
     let size = "--signers 10 --replace 1 --coins 300 --depositors 100 --set confirmation_depth=1 --set grace_blocks=2 --set pool_coins=200";
     let bench = |plan: &str, code| {
-        let arguments = format!(
-            "bench handover {size} --network providers --set reorg_memory_blocks=4 --rate 10 --warm-up 0 --json {plan}"
-        );
+        let arguments =
+            format!("bench handover {size} --network providers --rate 10 --warm-up 0 --json {plan}");
         run(Command::new(CUSTODY).args(arguments.split(' ')), code)
     };
     let output = bench("--ledger-nodes own --provider-sizes 3,2,2,2,1 --fault lose-provider --seed 6", 0);

@@ -7,9 +7,7 @@ use crate::{CUSTODY, json};
 /// A small handover at five providers with these options, which must keep every promise.
 fn at_five_providers(plan: &str) -> serde_json::Value {
     let size = "--signers 5 --replace 1 --coins 300 --depositors 1000 --set confirmation_depth=1 --set grace_blocks=2 --set pool_coins=200";
-    let arguments = format!(
-        "bench handover {size} --network providers --set reorg_memory_blocks=4 --rate 10 --warm-up 0 {plan}"
-    );
+    let arguments = format!("bench handover {size} --network providers --rate 10 --warm-up 0 {plan}");
     let report = json(Command::new(CUSTODY).args(arguments.split(' ')));
     assert_eq!((&report["correct"], &report["refused"]), (&true.into(), &0.into()), "{report:#}");
     report

@@ -104,8 +104,8 @@ pub struct Options {
     /// With --ledger-nodes own: how long each submission to such a node takes [default: 10].
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=60_000))]
     pub ledger_call_ms: Option<u64>,
-    // Turn it on for any figure that is to be published. It is off because deposits then mature, and so old keys retire, a
-    // minute later. It only measures (journal/220-the-run-measured.md).
+    // Turn it on for any figure that is to be published. It is off because deposits then mature, and so old keys retire, two
+    // minutes later. It only measures (journal/220-the-run-measured.md).
     /// Take the parameters that `genesis assemble` gives for links of 2,000 Mbit/s, and not a plain devnet's.
     #[arg(long)]
     pub assembled: bool,
@@ -194,8 +194,12 @@ impl Options {
     ) -> Result<(Params, ledger::Config), Usage> {
         let (set, ledger) = self.apply(&Params::default(), &ledger)?;
         let usual = if self.assembled { self.as_assembled()? } else { self.plain(&set) };
+        // No rewind then undoes a deposit that has been spent. Without seasoning there is no such depth.
+        let reorg_memory_blocks =
+            if set.seasoning_blocks > 0 { set.seasoning_blocks } else { set.reorg_memory_blocks };
         // The coins that were asked for are not merged.
-        let suited = Params { max_coins: usual.max_coins.max(coins as u64 * 5 / 4), ..usual };
+        let suited =
+            Params { max_coins: usual.max_coins.max(coins as u64 * 5 / 4), reorg_memory_blocks, ..usual };
         let (params, ledger) = self.apply(&suited, &ledger)?;
         params.check().map_err(|error| Usage(error.to_string()))?;
         ledger.check().map_err(|error| Usage(error.to_string()))?;
@@ -221,12 +225,6 @@ impl Options {
                 paced.batch_interval_ms
             },
             min_deposit: set.min_deposit.max(set.least_min_deposit()),
-            // No rewind then undoes a deposit that has been spent. Without seasoning there is no such depth.
-            reorg_memory_blocks: if set.seasoning_blocks > 0 {
-                set.seasoning_blocks
-            } else {
-                set.reorg_memory_blocks
-            },
             ..paced
         }
     }

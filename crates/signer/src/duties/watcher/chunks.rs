@@ -48,9 +48,8 @@ impl Chunks {
             outputs = with_it;
             window.push((block.height, *digest));
         }
-        let length = CHUNK_PATIENCE
-            + patience
-            + CHUNK_PATIENCE_PER_OUTPUT * (outputs * LEAST_WINDOW_OUTPUTS / most) as u32;
+        let length =
+            CHUNK_PATIENCE + patience + CHUNK_PATIENCE_PER_OUTPUT * outputs.min(LEAST_WINDOW_OUTPUTS) as u32;
         self.waves.advance(step, window.iter().map(|(_, digest)| (*digest, length)));
         self.posts.retain(|digest, _| self.waves.has_come(digest, 0));
         for (height, digest) in window {
