@@ -34,11 +34,14 @@ const USUAL_TRIP_MS: u64 = 130;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Remoteness {
     /// Each serving member's last word.
+    #[serde(deserialize_with = "crate::decode_map")]
     said: OrdMap<Key, Said>,
     /// When a threshold of founders had spoken.
     quorum_at: Option<Uptime>,
+    #[serde(deserialize_with = "crate::decode_map")]
     lists: OrdMap<CeremonyId, Vec<EarlyList>>,
     /// The place of the one that a key's next payout gets.
+    #[serde(deserialize_with = "crate::decode_map")]
     named: OrdMap<CeremonyId, u8>,
 }
 
