@@ -186,6 +186,16 @@ fn above_the_maximum_nothing_is_accepted_behind_a_cheap_payout_that_the_ledger_h
 }
 
 #[test]
+fn nor_does_a_withdrawal_that_pays_the_market_join_a_cheap_batch() {
+    let mut world = priced(&[BTC; 20]);
+    (0..2).for_each(|_| assert!(outcome(Some(world.withdraw(50_000))).is_ok()));
+    world.market = FeeRate::per_vb(2_000);
+    world.report();
+    assert_eq!((world.state.batched().count(), world.state.backlog()), (1, 0));
+    assert_eq!(outcome(Some(world.withdraw(50_000))), Err(Deferral::FeesTooHigh));
+}
+
+#[test]
 fn above_the_maximum_the_reserve_pays_for_nobodys_inputs() {
     // It would pay for the second of these coins, since the amount is so small.
     let mut world = priced(&[900_000; 20]);
