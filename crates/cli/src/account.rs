@@ -17,7 +17,7 @@ use client::{
     words::{date, sat},
 };
 use federation::settlement::Memo;
-use federation::terms::{Control, Orders, Terms};
+use federation::terms::{Control, MAX_DELAY_S, Orders, Terms};
 use federation::{AddressNumber, Amount, Key, RequestId};
 use keys::{AccountKey, AnyKeys};
 use operator::books;
@@ -243,7 +243,7 @@ struct Signing {
     #[arg(long, value_name = "KEYS", value_delimiter = ',')]
     approvers: Vec<AccountName>,
     /// How much longer than the delay the request is to wait. The others have that and `request_lifetime_s` to sign.
-    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = patience)]
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = signing_time)]
     signing_time: Duration,
 }
 
@@ -259,6 +259,12 @@ enum Until {
 fn patience(text: &str) -> Result<Duration, humantime::DurationError> {
     const THIRTY_YEARS: Duration = Duration::from_secs(30 * 365 * 86_400);
     Ok(humantime::parse_duration(text)?.min(THIRTY_YEARS))
+}
+
+fn signing_time(text: &str) -> Result<Duration> {
+    Some(humantime::parse_duration(text)?)
+        .filter(|it| it.as_secs() <= MAX_DELAY_S)
+        .context("it is at most 30 days")
 }
 
 /// A request's file is TOML, which has no larger numbers.
@@ -439,7 +445,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 let request = order.sign(&gateway, &passphrase.unlock(&key)?, |_| {}).await?;
                 if let Err(error) = send(&request, patience).await {
                     let now = policies::safeguards(&gateway, &request.account).await;
-                    now.ok().filter(|it| it.frozen).ok_or(error)?;
+                    now.ok().filter(|it| it.frozen).ok_or(error).context("the account may not be frozen")?;
                 }
                 format
                     .print_as(&json!({"account": request.account, "frozen": true}), "The account is frozen.")
