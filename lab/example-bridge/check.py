@@ -165,12 +165,16 @@ class Story:
         self.deposit(alice, 3_000_000)
         eventually(lambda: self.files("mints"), lambda it: len(it) == 2)
 
+        # Without blocks the handover cannot end before the faults have.
+        self.devnet.ledger("sim_mining", 0)
         self.devnet.custody("rotate", "--members=s3-s6")
         for fault in FAULTS:
             self.bridge.faults.append(fault)
             for _ in range(6):
                 self.burn(100_000 + len(self.orders))
             eventually(lambda fault=fault: self.bridge.seen[fault], bool)
+        assert self.devnet.until("status")["rotation"]
+        self.devnet.ledger("sim_mining", 250)
         self.order({"to": devnets.RECIPIENT.upper(), "amount": 70_000})
         junk: list[object] = [{"to": "no address", "amount": 30_000}, {"to": devnets.RECIPIENT, "amount": "much"}, [], {"to": 1}]
         for line in junk:
