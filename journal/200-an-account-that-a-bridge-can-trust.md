@@ -2,7 +2,7 @@
 
 **Problem.** Tried as a bridge would use it, one hot key moved 1,813 BTC in one transfer, and nothing could freeze the rest. Paying an order once took six rules, and a wait of 4.2 hours after each restart. Nothing proved a credit.
 
-**State: built, and not in the product.** It moves money and has had no second reader, so it is [a patch](200-accounts.patch). That has all three parts: policies with freezes and members' pauses of named accounts, order numbers with a price out of the amount, and proofs of credits. Each has its rules, API, commands, events, statement lines, audit, dashboard and documents. The patch also has the migration, a thief in the simulator, an outside judge, and the example bridge rewritten in 153 lines from 373. It adds about 1,570 lines of production code, and deletes next to none.
+**State: in the product,** with all three parts: policies with freezes and members' pauses of named accounts, order numbers with a price out of the amount, and proofs of credits. It added about 1,570 lines of production code. The example bridge went from 373 lines to 153. [Entry 245](245-a-second-reading-of-accounts.md) has its second reading, its tests and its speed.
 
 ## One signed format
 
@@ -37,40 +37,14 @@ The price depends on the coins, and those on what the price leaves. So the reque
 
 ## What it does not do
 
-- With `delay_s = 0`, a thief that sees a change before it is ordered can use up its id. The same holds for a freeze or a cancellation under any delay. The owner signs another, and the thief is held to the limit meanwhile. With a delay, a change's id is in the future, and is safe.
-- Whoever has the key of an account without a policy can give it one, even during a pause, and lock the owner out.
+- Whoever has the key of an account without a policy can give it one, and lock the owner out. A pause holds both.
 - A thief with a quorum can only be held off: each side cancels the other's change.
+- A thief with the spender can use up order numbers, or pay an order with most of its amount as a priority fee. Both count toward the limit.
 - Nobody can sign with a hardware wallet yet.
+- Nothing proves a policy. `account show` believes gateways that agree, and takes the used order numbers from one.
 - P4's checker is unchanged, so it knows neither the fees of announcements and controls nor a price out of the amount. The tests keep guarded accounts out of its readings of balances, and judge those apart.
 
-## What ran
+## Failures while it was built
 
-Main moved meanwhile. All of it compiles on the main that it is made against. **Only the first row ran after the merge with the new admission,** which changed the patch's lines in `submit.rs`, `places.rs` and `withdrawals.rs`. All are debug builds on a crowded host.
-
-| Check | Result |
-|---|---|
-| The state machine's tests of policies, credits, the brake, conversion, formats and shedding | 51 pass |
-| All the state machine's tests; the unit tests of gateway, client, audit, operator, replica and follower; clippy | pass |
-| `simulate --profile braked --thief` | 64 seeds pass |
-| The `gateway` suite, with two new tests during a handover | 104 pass, once |
-| The `operating` suite | 61 of 62 pass. The new test of the runbook passes 10 times of 10 |
-| The upgrade from rules 4; `outside --interface`; the dashboard, the schema and its fuzzer | pass, once each |
-| `outside --profile robbed --tamper`: kills and wipes during a handover | seeds 1 to 10 pass, and all ten falsified records are noticed |
-| The new example bridge, with a lying gateway | 4 of 4, after its check had once left a passphrase file readable |
-
-Failures that were seen:
-
-- The state machine's own test of the reserve, and the harness's check of statements, did not know the fees of announcements and controls. Both now count them, and the second also demands a line for each. Someone else must find them as strict.
-- `a_sponsor_from_the_guide_raises_a_payout_and_accounts_for_it_after_losing_its_disk` waited 180 s for an empty wallet. `sponsor drain` went on saying that 19,341,908 sat are spent by waiting transactions, for 600 blocks. The patch touches no sponsor. **It is not explained,** and was not run again. A guess is that one of the sponsor's own transactions, such as a split, pays less than the market that the test has raised.
-
-## What is left
-
-1. A second reader, of `terms.rs`, `policies.rs`, `orders.rs` and `pause.rs` above all, and of the two changed checks.
-2. Every row above again, and all of CI. The two new tests of `gateway` need nine more runs, and the bridge six. The audit's new line of counts has never run.
-3. Never run: the planted bugs, of which six are new and six have moved; the simulator's other profiles and `seeds`; `lab/fuzz`, which has not been compiled and has no seeds with terms; `deploy/check`; the upgrades from rules 2 and 3. No new test has been seen to fail without its rule.
-4. A new recording of the rules. Credits change every history's receipt batches.
-5. **Nothing about speed is measured.** An account without a policy has no state, and a plain request takes 8 more bytes and a few look-ups in empty maps. A credit takes two hashes and 57 bytes of a page. Measure the main job, `--deposit-burst`, `bench growth`, and one account's rate with a policy and order numbers.
-6. No test shows that a freeze passes an overloaded gateway or a halt. A pause is tested.
-7. `lab/outside/bulletin.py` reads neither entry kind 3 nor statement 13, so the profile `robbed` does not judge the exported log.
-8. `account show`, `credit` and `order` are tested only on their good paths, and the first believes gateways that agree. Nothing proves a policy.
-9. The manual has grown by about 2,100 words, with nothing cut.
+- The state machine's own test of the reserve, and the harness's check of statements, did not know the fees of announcements and controls. Both now count them, and the second also demands a line for each.
+- A test of the sponsor waited 180 s for an empty wallet. That was probably [bug 902](bugs/902-a-drain-left-an-overtaken-split.md).

@@ -54,7 +54,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 63 | [Dust, late deposits and short proofs](63-dust-late-deposits-and-short-proofs.md) | The state only counts a flood of dust, one height releases late deposits, and a proof starts at the committee that its client knows. | Yes |
 | 83 | [Restarts, dust and full blocks](83-restarts-dust-and-full-blocks.md) | Several threads build the index and the table, and nodes give free memory back. | yes |
 | 91 | [Growth and addresses, line by line](91-growth-line-by-line.md) | A block's outputs stay in their chunks. Each target for growth and addresses is traced to a run or a test. | Yes |
-| 200 | [An account that a bridge can trust](200-an-account-that-a-bridge-can-trust.md) | A request signs its terms: signers, an order number or a control. Policies are checked first, and credits join the receipt batches. | A patch, yet to land |
+| 200 | [An account that a bridge can trust](200-an-account-that-a-bridge-can-trust.md) | A request signs its terms: signers, an order number or a control. Policies are checked first, and credits join the receipt batches. | Yes |
+| 245 | [A second reading of accounts](245-a-second-reading-of-accounts.md) | A control's id is kept for its signer, a pause holds sudden changes, and a message has one reading. | Yes |
 
 ## The log
 
