@@ -97,7 +97,7 @@ With 5 signers on five shared cores, one run each gave waits of 980 with a slow 
 
 ## What is left
 
-Entries [175](175-a-leaders-share-and-quota.md) to [177](177-tests-of-the-logs-liars.md) have since dealt with a leader that meets only demands, bug 640 and the liars' tests. Entries [180](180-a-release-votes-only-under-its-rules.md) and [181](181-links-that-outlast-a-segment.md) have dealt with mixed releases and a segment's end.
+Entries [175](175-a-leaders-share-and-quota.md) to [177](177-tests-of-the-logs-liars.md) have since dealt with a leader that meets only demands, bug 640 and the liars' tests. Entries [180](180-a-release-votes-only-under-its-rules.md) and [181](181-links-that-outlast-a-segment.md) have dealt with mixed releases and a segment's end. Entries [225](225-a-lost-leaders-last-blocks.md) and [226](226-false-verdicts-and-who-calls.md) have dealt with the first, the fifth and the seventh point below.
 
 1. **A lost leader leaves a gap of 520 to 680 ms, and over a second under a storm.** The target is 500. [The hops alone take 410](171-object-early-give-up-late.md#why-virtual-time-flatters-the-gap) beside the patience. The cuts in virtual time should also drop what is on its way.
 2. **100 signers on one host wait 1.7 to 2.7 s, against 1.5 with rotating leaders and a target of 0.9.** That is in key generation, which often deposes the starved leader too. [The host is full](170-the-pace-of-the-log.md#what-is-not-the-logs), and most of that is not the log's.

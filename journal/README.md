@@ -237,3 +237,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 197 | [Reads apart from requests](197-reads-apart.md) | Streams share their pages, and a quote waits for no list. | Yes |
 | 198 | [Prices and deadlines](198-prices-and-deadlines.md) | Three designs against a crowd, and a second reading of turns. | Not built |
 | 220 | [The run, measured](220-the-run-measured.md) | The benchmark writes its waits first, and takes the founders' parameters. | Yes |
+| 225 | [A lost leader's last blocks](225-a-lost-leaders-last-blocks.md) | Voters pass them on while they doubt it, so that all give up the same view. | Yes |
+| 226 | [False verdicts, and who calls whom](226-false-verdicts-and-who-calls.md) | Probation follows lateness, patience learns from queues, and one of two replicas calls. | Yes |
+| 227 | [The pace stays](227-the-pace-stays.md) | Rarer blocks cost real machines more than they spare one host. | Yes |
+| 228 | [Each encoding once](228-each-encoding-once.md) | What the log's crate has merged and deleted. | Yes |

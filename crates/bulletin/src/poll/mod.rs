@@ -19,7 +19,7 @@ pub use asker::{Asker, Heard};
 pub use member::Member;
 
 use crate::{
-    Hash, Preset,
+    Hash,
     codec::{Field, kinds},
     head::Signature,
 };
@@ -39,13 +39,11 @@ pub(crate) const MAX_MEMBERS: usize = 1024;
 /// Stands for the question of an answer that nobody has asked for.
 pub(crate) const UNPROMPTED: Hash = [0; 32];
 
-/// The least time between blocks, and between rounds of questions, since every member answers each. A replica so takes 2,000 answers
-/// of each kind in a second, and on its link, at 140 bytes each, about a tenth of the log's budget. Across regions it takes half as
-/// many, since a block's way is far longer than the wait for it.
-pub(crate) fn members_time(members: usize, budget_bytes_per_s: u32, preset: Preset) -> Duration {
-    let each = Duration::from_micros(if preset == Preset::Regions { 1_000 } else { 500 });
-    (each.max(Duration::from_secs(1_400) / budget_bytes_per_s) * members as u32)
-        .min(Duration::from_millis(100))
+/// The least time between blocks, and between rounds of questions, since every member answers each. A replica so takes about 2,000
+/// answers of each kind in a second, and on its link, at 140 bytes each, about a tenth of the log's budget.
+pub(crate) fn members_time(members: usize, budget_bytes_per_s: u32) -> Duration {
+    let each = Duration::from_micros(500).max(Duration::from_secs(1_400) / budget_bytes_per_s);
+    (each * members as u32).min(Duration::from_millis(100))
 }
 
 /// The start of a member's key. It only tells an asker which keys to try.

@@ -9,7 +9,7 @@
 //! back, and costs the leader our votes. An objection can, so one voter's hiccup costs nothing more than its length. We object
 //! when half of our patience is over, so that the objections travel during the other half.
 //!
-//! The others make way for the first replica in the list once that has been without fault for far longer than it was late.
+//! A leader makes way for a replica earlier in the list, once that has been without fault for far longer than it was late.
 
 use std::time::Duration;
 
@@ -42,7 +42,7 @@ const RECOVERY_BLOCKS: u32 = 32;
 /// A lost disk may have proposed in this many terms after that of the newest certificate, and a second proposal would get the
 /// replica banned.
 const SILENT_TERMS: u64 = 2;
-/// The first replica gets its place back once it has been without fault for [`FADE`] times as long as it was late, within these
+/// A replica gets its place back once it has been without fault for [`FADE`] times as long as it was late, within these
 /// bounds. So a wrong verdict is soon undone, and a flapping leader stays out.
 const LEAST_PROBATION: Duration = Duration::from_secs(2);
 const LONGEST_PROBATION: Duration = Duration::from_secs(60);
@@ -54,15 +54,28 @@ struct Peer {
     beat: Beat,
     /// When we sent the newest beat that it has echoed, and when that echo came.
     echoed: Option<(Instant, Instant)>,
-    /// About the quickest recent round trip, and the longest recent pause between its echoes.
+    /// About the quickest recent round trip, and the longest that an echo has lately taken beyond that, in a pause or a queue.
     round_trip: Option<Duration>,
     pause: Duration,
+    /// From when we make way for it, and how often it has lately failed as the leader.
+    fit_at: Instant,
+    failures: u32,
 }
 
 impl Peer {
     /// How old its newest echo may be.
     fn allowance(&self) -> Option<Duration> {
         Some(self.round_trip? + LEAST_PATIENCE.max(2 * self.pause))
+    }
+
+    fn is_heard_since(&self, since: Instant) -> bool {
+        self.echoed.is_some_and(|(_, came_at)| came_at > since)
+    }
+
+    fn put_on_probation(&mut self, time: Duration, now: Instant) {
+        let times = 2u32.saturating_pow(self.failures.saturating_sub(1));
+        let time = time.clamp(LEAST_PROBATION, LONGEST_PROBATION) * times;
+        self.fit_at = self.fit_at.max(now + time.min(PARDON_AFTER));
     }
 
     fn lag(&self, since: Instant, now: Instant) -> Duration {
@@ -123,15 +136,19 @@ pub(super) struct Lookout {
     final_blocks: u32,
     /// The first term that we may lead.
     first_term: u64,
-    /// From when we make way for the first replica, and how often it has lately failed as the leader.
-    fit_at: Instant,
-    failures: u32,
 }
 
 impl Lookout {
     /// `floor` is the view of the certificate that the engine starts from, or 0.
     pub fn new(me: usize, replicas: usize, timing: Timing, floor: u64, now: Instant, now_ms: u64) -> Self {
-        let peer = Peer { beat: Beat::default(), echoed: None, round_trip: None, pause: Duration::ZERO };
+        let peer = Peer {
+            beat: Beat::default(),
+            echoed: None,
+            round_trip: None,
+            pause: Duration::ZERO,
+            fit_at: now + LEAST_PROBATION,
+            failures: 0,
+        };
         Self {
             me,
             max_faulty: (replicas - 1) / 3,
@@ -152,8 +169,6 @@ impl Lookout {
             is_overdue: false,
             overdue_terms: 0,
             final_blocks: 0,
-            fit_at: now + LEAST_PROBATION,
-            failures: 0,
             first_term: if floor == 0 { 0 } else { term_of(floor) + SILENT_TERMS + 1 },
         }
     }
@@ -170,11 +185,12 @@ impl Lookout {
         let Some(sent_at) = sent_at.filter(|at| peer.echoed.is_none_or(|(last, _)| last < *at)) else {
             return false;
         };
-        peer.round_trip = peer.round_trip.into_iter().chain([now - sent_at]).min();
+        let round_trip = *peer.round_trip.insert(peer.round_trip.unwrap_or(Duration::MAX).min(now - sent_at));
         let Some((last_sent_at, came_at)) = peer.echoed.replace((sent_at, now)) else { return true };
-        // Patience at most doubles with each pause, so that one outage earns little.
+        // One outage must earn little, so a pause counts for at most twice the last.
         if last_sent_at > self.rested_at {
-            peer.pause = peer.pause.max((now - came_at).min(LEAST_PATIENCE.max(2 * peer.pause)));
+            let pause = (now - last_sent_at).saturating_sub(round_trip + BEAT_EVERY);
+            peer.pause = peer.pause.max(pause.min(2 * LEAST_PATIENCE.max(peer.pause)));
         }
         now - came_at > LEAST_PATIENCE
     }
@@ -203,9 +219,11 @@ impl Lookout {
         self.keep_time(situation, now);
         let (leader, limit) = (leader_of(self.term, self.max_faulty), self.block_limit());
         let (patience, echo_limit) = (self.patience(), self.echo_limit());
-        let overdue_by = |place| self.overdue_by(place, patience, echo_limit, now);
-        let (is_doubted, first_is_late_by) = (!overdue_by(leader).is_zero(), overdue_by(0));
-        let late = (0..self.peers.len()).filter(|place| overdue_by(*place) > patience);
+        let places = 0..self.peers.len();
+        let overdue_by =
+            Vec::from_iter(places.clone().map(|it| self.overdue_by(it, patience, echo_limit, now)));
+        let is_doubted = !overdue_by[leader].is_zero();
+        let late = places.filter(|place| overdue_by[*place] > patience);
         let late = late.fold(0u32, |all, place| all | 1 << place);
         if !is_doubted {
             self.echoed_at = now;
@@ -216,7 +234,7 @@ impl Lookout {
         let objections = late | u32::from(is_doubted || self.is_overdue) << leader;
         let before = self.peers[self.me].beat;
         (self.peers[self.me].beat.objections, self.peers[self.me].beat.mood) = (objections, situation.mood);
-        self.watch_the_first(first_is_late_by, now);
+        (0..self.max_faulty).for_each(|place| self.watch(place, overdue_by[place], now));
         self.peers[self.me].beat.leads_from = if self.makes_way(now) { u64::MAX } else { self.first_term };
         if self.peers[self.me].beat != before {
             self.beat_at = now;
@@ -260,11 +278,11 @@ impl Lookout {
     }
 
     fn end_term(&mut self, now: Instant) {
-        let Peer { echoed, beat, .. } = self.peers[0];
-        // One that has yet to start, or declines, has not failed.
-        if leader_of(self.term, self.max_faulty) == 0 && echoed.is_some() && beat.leads_from <= self.term {
-            self.failures = if now - self.term_began < PARDON_AFTER { self.failures + 1 } else { 1 };
-            self.put_on_probation(if self.is_overdue { LONGEST_PROBATION } else { Duration::ZERO }, now);
+        let leader = &mut self.peers[leader_of(self.term, self.max_faulty)];
+        // One that was away all the time, or declines, has not failed in it.
+        if leader.is_heard_since(self.term_began) && leader.beat.leads_from <= self.term {
+            leader.failures = if now - self.term_began < PARDON_AFTER { leader.failures + 1 } else { 1 };
+            leader.put_on_probation(if self.is_overdue { LONGEST_PROBATION } else { Duration::ZERO }, now);
         }
         if self.is_overdue {
             self.overdue_terms = (self.overdue_terms + 1).min(MAX_DOUBLINGS * (self.max_faulty + 1));
@@ -278,7 +296,7 @@ impl Lookout {
 
     fn is_on_time(&self, peer: &Peer, now: Instant) -> bool {
         // Our own pause must excuse the leader before it makes it late.
-        peer.allowance().is_some_and(|it| peer.lag(self.rested_at, now) <= it + LEAST_PATIENCE / 2)
+        peer.allowance().is_some_and(|it| peer.lag(self.rested_at, now) <= it + LEAST_PATIENCE / 4)
     }
 
     /// What is allowed for the echoes of the nearest quorum. Liars can raise it only while they are needed.
@@ -348,27 +366,22 @@ impl Lookout {
         down.len() <= self.max_faulty && down.len() + given_up > self.max_faulty
     }
 
-    fn watch_the_first(&mut self, late_by: Duration, now: Instant) {
-        let Peer { echoed, beat, .. } = self.peers[0];
+    fn watch(&mut self, place: usize, late_by: Duration, now: Instant) {
+        let Peer { echoed, beat, .. } = self.peers[place];
         let is_there = echoed.is_some_and(|(_, came_at)| now - came_at < REST_AFTER);
-        if !is_there || beat.leads_from > self.term + 1 || self.objects_to(0) || self.is_opposed(0, now) {
-            self.put_on_probation(echoed.map_or(Duration::ZERO, |_| late_by * FADE), now);
+        let is_willing = beat.leads_from <= self.term + 1;
+        if !is_there || !is_willing || self.objects_to(place) || self.is_opposed(place, now) {
+            self.peers[place].put_on_probation(echoed.map_or(Duration::ZERO, |_| late_by * FADE), now);
         }
     }
 
-    fn put_on_probation(&mut self, time: Duration, now: Instant) {
-        let times = 2u32.saturating_pow(self.failures.saturating_sub(1));
-        let time = time.clamp(LEAST_PROBATION, LONGEST_PROBATION) * times;
-        self.fit_at = self.fit_at.max(now + time.min(PARDON_AFTER));
-    }
-
-    /// Whether the first replica has passed its probation, and none that would lead before it keeps the place.
+    /// Whether a replica before the leader has passed its probation, and none whose turn comes between ours and its would keep the place.
     fn makes_way(&self, now: Instant) -> bool {
         let gives_way =
             |place: usize| self.peers[place].beat.leads_from == u64::MAX || self.objects_to(place);
-        leader_of(self.term, self.max_faulty) != 0
-            && now > self.fit_at
-            && (self.me + 1..=self.max_faulty).all(gives_way)
+        let leader = leader_of(self.term, self.max_faulty);
+        let fit = (0..leader).find(|place| now > self.peers[*place].fit_at).filter(|_| self.me >= leader);
+        fit.is_some_and(|fit| (self.me + 1..=self.max_faulty).chain(0..fit).all(gives_way))
     }
 
     /// Whether an echo has just come from it, however old.

@@ -21,7 +21,7 @@ use crate::{
     lock,
     poll::{
         ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, MemberState, PING_INTERVAL, REQUEST_LIFETIME,
-        ROUND_INTERVAL, UNPROMPTED, question,
+        ROUND_INTERVAL, UNPROMPTED, members_time, question,
     },
     wire::Response,
 };
@@ -199,8 +199,7 @@ impl Relay {
         self.has_challenges.notify_one();
     }
 
-    /// `pace` gives the least time between rounds, for so many members.
-    pub async fn run(&self, pace: impl Fn(usize) -> Duration) -> Infallible {
+    pub async fn run(&self, budget_bytes_per_s: impl Fn() -> u32) -> Infallible {
         let rounds = async {
             loop {
                 self.has_challenges.notified().await;
@@ -208,7 +207,7 @@ impl Relay {
                 let _ = self.questions.send(question);
                 metrics::counter!("bulletin_poll_rounds_total").increment(1);
                 let members = lock(&self.board).members.len();
-                sleep(ROUND_INTERVAL.max(pace(members))).await;
+                sleep(ROUND_INTERVAL.max(members_time(members, budget_bytes_per_s()))).await;
             }
         };
         let late_answers = async {
@@ -262,7 +261,7 @@ mod tests {
     fn running() -> Arc<Relay> {
         let relay = Arc::new(Relay::new());
         let own = Arc::clone(&relay);
-        tokio::spawn(async move { own.run(|_| Duration::ZERO).await });
+        tokio::spawn(async move { own.run(|| u32::MAX).await });
         relay
     }
 

@@ -41,6 +41,25 @@ pub async fn steal(world: &mut World, longest_ms: u64, seconds: u64) {
     }
 }
 
+/// As on a host that suddenly has far more work than processors: for a second, each replica's delay wanders up to this.
+pub async fn swell(world: &mut World, longest_ms: u64) {
+    for _ in 0..100 {
+        let (place, delay) =
+            (world.rng.gen_range(0..world.layout.replicas), world.rng.gen_range(0..longest_ms));
+        world.fault(place, |it| it.delay = ms(delay));
+        world.run(ms(10)).await;
+    }
+    (0..world.layout.replicas).for_each(|place| world.fault(place, |it| it.delay = ms(0)));
+}
+
+/// For a moment, 3,000 entries a second reach neither Asia nor the south.
+pub async fn starve_the_far(world: &mut World) {
+    for _ in 0..40 {
+        (0..30).for_each(|_| world.write(0, 250, Class::Bulk { rank: 0 }, [0, 1, 2, 5, 6]));
+        world.run(ms(10)).await;
+    }
+}
+
 fn row(name: &str, layout: Layout, before: impl Fn(&mut World), fault: impl AsyncFn(&mut World)) {
     if std::env::var("ROWS").is_ok_and(|rows| !name.contains(&rows)) {
         return;
@@ -114,6 +133,10 @@ fn figures() {
         row(name, layout, before, async |world| ceremony(world));
     }
     row("burst, 20 Mbit/s", thin, cap, async |world| burst(world));
+    row("east is lost, and far voters lack entries", all, nothing, async |world| {
+        starve_the_far(world).await;
+        lose_provider(world, 0);
+    });
     row("4,000 a second", all, |world| world.rate = 4_000, async |_| {});
     row("syncs of 5 ms", all, syncs(ms(5)), async |_| {});
     row("syncs of 20 ms", all, syncs(ms(20)), async |_| {});
@@ -144,6 +167,11 @@ fn figures() {
         |world| lose_provider(world, 1),
         async |world| world.processor(3).steal(ms(400)),
     );
+    for longest_ms in [100, 200] {
+        row(&format!("all links swell by up to {longest_ms}"), all, nothing, async |world| {
+            swell(world, longest_ms).await
+        });
+    }
     for longest_ms in [100, 150, 300] {
         row(&format!("stolen up to {longest_ms}, then the east is lost"), all, nothing, async |world| {
             steal(world, longest_ms, 3).await;

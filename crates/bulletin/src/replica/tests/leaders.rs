@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     clock::elapsed,
-    figures::{burst, ceremony, lose_provider, steal},
+    figures::{burst, ceremony, lose_provider, steal, swell},
     net::Lie,
     world::{Layout, PROVIDERS, THIN_BYTES_PER_S, World, ms, play},
 };
@@ -94,12 +94,39 @@ fn blocks_that_a_lost_leader_sent_only_to_some_do_not_hold_up_the_next() {
 }
 
 #[test]
+fn queues_on_every_link_at_once_depose_nobody() {
+    for seed in 0..4 {
+        play(seed, PROVIDERS, async |world| {
+            world.rate = 20;
+            swell(world, 100).await;
+            world.run(ms(1_000)).await;
+            assert_eq!(world.terms(), [1], "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn a_leader_that_was_deposed_for_a_short_pause_soon_gets_its_place_back_in_one_step() {
+    for seed in 0..3 {
+        play(seed, PROVIDERS, async |world| {
+            world.rate = 10;
+            world.run(ms(5 * seed)).await;
+            world.processor(0).steal(ms(250));
+            world.run(ms(15_000)).await;
+            assert_eq!(world.leaders(), [0, 1, 0], "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn the_second_replica_gets_its_place_back_while_the_first_is_away() {
     play(0, PROVIDERS, async |world| {
         world.rate = 10;
-        world.processor(0).steal(ms(250));
+        world.cut_power(0);
+        world.run(ms(1_500)).await;
+        world.processor(1).steal(ms(250));
         world.run(ms(15_000)).await;
-        assert_eq!(world.leaders(), [0, 1, 0]);
+        assert_eq!(world.leaders(), [0, 1, 2, 1]);
     });
 }
 
