@@ -60,9 +60,9 @@ def pacing(facts: Facts, in_parts: set[str], trip: int) -> Callable[[int, Iterab
         planned = sorted(uptime[facts.planned_at[txid]] for txid in unsigned)
         if not planned or total >= 1_000:
             return not planned, 0
-        for time in planned:
-            last = max(last + turn, time)
-        return len(planned) < 6 and uptime[position] - planned[0] < usual_age * 3 // 2, (planned[-1] + last) // 2 + turn
+        for before, time in pairwise([0, *planned]):
+            last = max(last + min(max(time - before, turn // 2), turn), time)
+        return len(planned) < 6 and uptime[position] - planned[0] < usual_age * 3 // 2, last + turn
 
     return at
 

@@ -85,17 +85,17 @@ impl Turns {
         self.is_troubled || age_ms >= self.age_ms * 3 / 2
     }
 
-    /// When to plan a payout behind the unsigned ones, which were planned at these times. Half of their queue is believed, since
-    /// the turns of a queue are shorter than the others.
+    /// When to plan a payout behind the unsigned ones, which were planned at these times. Those that came in a rush count as
+    /// half a turn each: in a queue every lead has its early answers, and no turn is there and back.
     pub(super) fn due(&self, unsigned: impl Iterator<Item = Uptime>) -> Uptime {
         if self.is_troubled {
             return Uptime(0);
         }
-        let next = |(_, before): (Uptime, Uptime), planned_at: Uptime| {
-            (planned_at, planned_at.max(before + self.turn_ms))
+        let next = |(before, needed_at): (Uptime, Uptime), planned_at: Uptime| {
+            let turn_ms = planned_at.since(before).clamp(self.turn_ms / 2, self.turn_ms);
+            (planned_at, planned_at.max(needed_at + turn_ms))
         };
-        let (planned_at, needed_at) = unsigned.fold((self.needed_at, self.needed_at), next);
-        planned_at + needed_at.since(planned_at) / 2 + self.turn_ms
+        unsigned.fold((Uptime(0), self.needed_at), next).1 + self.turn_ms
     }
 
     /// The same if all of their queue is believed, with the length of a turn and a payout's usual age when it is signed.

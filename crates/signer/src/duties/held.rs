@@ -12,7 +12,7 @@ use threshold::signing::Answer;
 use crate::{
     Action, Call, LinkId, Mandate, Refusal, Reply, SessionId, Subject, Time,
     duties::{relayer::Relayer, step::Step},
-    timing::{LOG_WAIT, TURN_WAIT},
+    timing::LOG_WAIT,
 };
 
 /// The most answers held for one link. A lead needs five for each of twelve payouts, and may ask again.
@@ -64,7 +64,7 @@ impl Held {
         }
     }
 
-    /// Sends those whose turn has come. If our node is what holds a turn up, its coordinators are soon told to go elsewhere.
+    /// Sends those whose turn has come. If our node is what holds a turn up, its coordinators are told in the end.
     pub fn release(&mut self, step: &mut Step, relayer: &Relayer) {
         while let Some(mut first) = self.turns.first_entry() {
             let mut outcome = Ok(());
@@ -73,7 +73,7 @@ impl Held {
                     return;
                 }
                 let since = *first.get_mut().is_next_since.get_or_insert(step.now);
-                if step.since(since) < if relayer.awaits_a_verdict() { LOG_WAIT } else { TURN_WAIT } {
+                if step.since(since) < LOG_WAIT {
                     return;
                 }
                 outcome = Err(Refusal::OutOfTurn);

@@ -12,7 +12,10 @@ use std::{collections::BTreeMap, time::Duration};
 use federation::{CeremonyId, Committee, Epoch, MemberIndex, Planned};
 
 use super::{pace::Pace, peers::Peers, step::Step};
-use crate::timing::MISSED_AFTER;
+use crate::{
+    Time,
+    timing::{MISSED_AFTER, ROLES_HOLD_FOR},
+};
 
 /// A lead and this many stand-bys are on call: they hold nonces, and keep their pings fresh.
 const STAND_BYS: usize = 1;
@@ -49,6 +52,7 @@ pub(crate) struct Roles {
     retired: Vec<Epoch>,
     /// In the running ceremony.
     pub next: Option<Role>,
+    measured_at: Time,
 }
 
 impl Roles {
@@ -63,7 +67,20 @@ impl Roles {
             }
         }
         let next = state.running_ceremony().and_then(|running| Role::new(step, peers, &running.committee));
-        Self { epochs, active: state.active().map(|active| active.epoch), retired, next }
+        Self {
+            epochs,
+            active: state.active().map(|active| active.epoch),
+            retired,
+            next,
+            measured_at: step.now,
+        }
+    }
+
+    /// Measuring takes a pass through all peers. Most members are far down the line, and need not do that in every step.
+    pub fn still_hold(&self, step: &Step) -> bool {
+        step.since(self.measured_at) < ROLES_HOLD_FOR
+            && self.active == step.state.active().map(|active| active.epoch)
+            && !self.is_on_call()
     }
 
     /// Our place in the active committee, if we have one.

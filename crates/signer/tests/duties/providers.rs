@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bitcoin::{ScriptBuf, Txid, WPubkeyHash, hashes::Hash};
-use federation::{FeeRate, Params};
+use federation::{Committee, Epoch, FeeRate, Params, governance};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use signer::Time;
@@ -44,11 +44,15 @@ pub struct Providers {
     stolen: Vec<(f64, Time)>,
     rng: ChaCha20Rng,
     looks: bool,
+    /// How much sooner the leads see a block, as they would if it did not have to be final.
+    sooner_ms: u64,
 }
 
 impl Providers {
     pub fn final_after(&self, node: usize) -> Duration {
-        ms(FINAL_MS[site_of(self.sizes, node)])
+        let site = site_of(self.sizes, node);
+        let is_lead = node == 0 || site_of(self.sizes, node - 1) != site;
+        ms(FINAL_MS[site] - if is_lead { self.sooner_ms } else { 0 })
     }
 
     /// When the node takes it, and when the member learns that: by the answer, or by a look that finds a free thread.
@@ -91,6 +95,7 @@ fn world<const SIZES: Sizes>(one_way_ms: fn(usize, usize) -> u64) -> World {
         threads: [(); 5].map(|()| vec![Time::ZERO; (16 * members).div_ceil(100)]),
         taken: BTreeMap::new(),
         looks: setting("LOOKS", 1) > 0,
+        sooner_ms: setting("SOONER", 0) as u64,
         stolen: vec![(0.0, Time::ZERO); members],
         rng: ChaCha20Rng::seed_from_u64(setting("SEED", 1) as u64),
     });
@@ -158,6 +163,17 @@ fn rate(world: &mut World) -> usize {
     world.payouts().filter(|it| is_within(&it.txid)).map(|it| it.payments.len()).sum::<usize>() / 2
 }
 
+/// The first members of three sites leave, and the old key goes on paying.
+fn hand_over(world: &mut World) {
+    let leavers = [0, 1, 2].map(|site| members_at(world, site)[0]);
+    let staying = world.net.nodes.iter().enumerate().filter(|(node, _)| !leavers.contains(node));
+    let cards = staying.map(|(_, it)| it.card.clone()).collect();
+    let committee = Committee::new(cards, None, None).into();
+    world.vote(governance::Action::Rotate { parent: Epoch(0), committee });
+    world.run_until("activation", |world| world.state.epochs().count() > 1);
+    world.mining = false;
+}
+
 const EQUAL: Sizes = 202_020_202;
 /// Without the east, exactly a threshold is left.
 const UNEQUAL: Sizes = 403_030_201;
@@ -187,6 +203,20 @@ fn soon_after_any_loss_a_turn_takes_one_way_between_the_nearest_two_that_are_lef
         let taken = Vec::from_iter(world.payouts().skip(first).map(|it| world.taken[&it.txid]));
         assert!(taken[8] - taken[4] <= 4 * ms(one_way_ms + 14), "provider {site}: {taken:?}");
     }
+}
+
+/// Without the east, the west and Asia have just enough members to wait, and one of them signs only after a poll.
+#[test]
+fn members_that_leave_bring_no_third_site_into_a_turn() {
+    let mut world = around_the_world::<505_050_505>();
+    hand_over(&mut world);
+    let lost = members_at(&world, 0);
+    burst(&mut world, &lost);
+    load(&mut world, 10, 2_000);
+    let (first, _) = (world.payouts().count(), load(&mut world, 20_000, 150));
+    let taken = Vec::from_iter(world.payouts().skip(first).map(|it| world.taken[&it.txid]));
+    assert!(world.payouts().all(|it| it.signer == Epoch(0)));
+    assert!(taken[8] - taken[4] <= 4 * ms(55 + 14), "{taken:?}");
 }
 
 /// It takes four payouts. Between the east and the west a turn is 35 ms, the node's 12, and two jobs.
@@ -262,7 +292,7 @@ fn spare_teams_are_shed_while_most_members_are_late() {
     };
     let (usual, strained) = (sessions_each(|_, _| ms(0)), sessions_each(|_, _| ms(60)));
     assert!(
-        (10..=25).contains(&usual) && 2 * strained < usual,
+        (10..=12).contains(&usual) && 2 * strained < usual,
         "{usual} sessions for a payout, and then {strained}"
     );
 }
@@ -284,7 +314,19 @@ fn figures() {
         for (node, stolen) in world.providers.as_mut().unwrap().stolen.iter_mut().enumerate() {
             stolen.0 = if node % 12 == 7 { 5.0 * share } else { share };
         }
+        if setting("LEAVERS", 0) > 0 {
+            hand_over(&mut world);
+        }
         let lost = members_at(&world, site);
+        if setting("CALM_LOSS", 0) > 0 {
+            for tick in 0..160 {
+                ask(&mut world, setting("CALM_LOSS", 0));
+                world.run_for(ms(25));
+                lost.iter().for_each(|node| world.net.nodes[*node].paused = tick >= 60);
+            }
+            println!("FIG {name:<6} calm_loss={}", waits(&mut world, 5).last().unwrap());
+            continue;
+        }
         let at_loss = burst(&mut world, &lost);
         load(&mut world, 10, 1_000);
         let later = burst(&mut world, &[]);
@@ -292,9 +334,11 @@ fn figures() {
         let calm = load(&mut world, 40, 4_000);
         let payouts = world.payouts().count() - payouts;
         let each = (world.net.total(|it| it.sessions) - sessions) / payouts as u64;
+        let (sessions, before) = (world.net.total(|it| it.sessions), world.payouts().count());
         let (run, rate) = (load(&mut world, 2_000, 4_000), rate(&mut world));
+        let full = (world.net.total(|it| it.sessions) - sessions) / (world.payouts().count() - before) as u64;
         println!(
-            "FIG {name:<6} at_loss={at_loss:?} later={later:?} calm={calm:?} payouts={payouts} sessions={each} run={run:?} rate={rate}"
+            "FIG {name:<6} at_loss={at_loss:?} later={later:?} calm={calm:?} payouts={payouts} sessions={each} run={run:?} rate={rate} sessions={full}"
         );
     }
 }

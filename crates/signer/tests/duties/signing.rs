@@ -240,7 +240,9 @@ fn it_is_never_given_if_the_node_refuses_that() {
     let refusal = chain::RpcError { code: chain::code::REJECTED, message: String::new() };
     let verdict = signer::ledger::Answer::Submit(node.payout.number, Err(refusal.into()));
     assert!(node.give(Input::Ledger(verdict)).is_none());
-    node.world.net.now += ms(300);
+    node.world.net.now += ms(4_999);
+    assert!(node.give(Input::Closed(LinkId(LINK.0 - 1))).is_none());
+    node.world.net.now += ms(1);
     assert_eq!(node.give(Input::Closed(LinkId(LINK.0 - 1))).map(outcome), Some(Err(Refusal::OutOfTurn)));
 }
 

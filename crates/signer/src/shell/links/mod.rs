@@ -35,6 +35,8 @@ use crate::{
 };
 
 const MAX_QUEUED_BYTES: usize = 2 << 20;
+/// Enough for all teams of a few payouts.
+const MAX_WRITTEN_TOGETHER: usize = 16;
 /// Beyond these, the oldest gives way, so a peer's dead links cannot keep out its new ones. There is room for both
 /// lanes of two copies of a signer.
 const MAX_ACCEPTED_PER_PEER: usize = 6;
@@ -205,8 +207,10 @@ impl Shared {
             }
         };
         let write = async {
-            while let Some((message, _room)) = queue.recv().await {
-                writer.write(&message).await?;
+            let mut messages = Vec::new();
+            while queue.recv_many(&mut messages, MAX_WRITTEN_TOGETHER).await > 0 {
+                writer.write_together(messages.iter().map(|(message, _room)| &message[..])).await?;
+                messages.clear();
             }
             Ok(())
         };

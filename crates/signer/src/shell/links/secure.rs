@@ -194,16 +194,23 @@ impl Reader {
 impl Writer {
     /// Sends what [`encode`] has made.
     pub async fn write(&mut self, message: &[u8]) -> io::Result<()> {
-        let whole = message.chunks_exact(FRAME_BYTES);
-        let last = whole.remainder();
-        for part in whole.chain([last]) {
-            let mut frame = vec![0; 2 + part.len() + TAG_BYTES];
-            let length = self.noise.write_message(self.frames, part, &mut frame[2..]).map_err(invalid)?;
-            frame[..2].copy_from_slice(&(length as u16).to_be_bytes());
-            self.frames += 1;
-            self.socket.write_all(&frame).await?;
+        self.write_together([message]).await
+    }
+
+    /// Sends several in one call to the system, so that they wake the other end once.
+    pub async fn write_together(&mut self, messages: impl IntoIterator<Item = &[u8]>) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        for message in messages {
+            let whole = message.chunks_exact(FRAME_BYTES);
+            for part in whole.clone().chain([whole.remainder()]) {
+                let (start, length) = (bytes.len() + 2, part.len() + TAG_BYTES);
+                bytes.extend((length as u16).to_be_bytes());
+                bytes.resize(start + length, 0);
+                self.noise.write_message(self.frames, part, &mut bytes[start..]).map_err(invalid)?;
+                self.frames += 1;
+            }
         }
-        Ok(())
+        self.socket.write_all(&bytes).await
     }
 }
 
