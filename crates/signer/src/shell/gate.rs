@@ -2,8 +2,9 @@
 //!
 //! Low priority alone lets those threads fill every run queue, and a payout needs a processor in every member of a quorum,
 //! several times over. Members learn of it together, so their sweeps all stop together. A thread earns its stops by waiting
-//! in the kernel's run queue. So it soon ceases to stop on a machine that has room, even if a hypervisor takes time away,
-//! which stopping would not give back (journal/149-one-rule-for-the-sweep.md).
+//! in the kernel's run queue. So it soon ceases to stop on a machine that has room (journal/149-one-rule-for-the-sweep.md).
+//! A hypervisor that takes time away makes it wait too, and stopping would not give that back. So it earns nothing while the
+//! machine is far from busy (journal/231-a-gate-on-an-idle-machine.md).
 //!
 //! Processors count as scarce until work has shown that they are not, since all members begin to sweep at the same moment:
 //! a thread starts with full savings, and further ones join it only then (journal/190-scarce-until-shown-otherwise.md).
@@ -25,6 +26,9 @@ const STOPS_PER_WORK: u32 = 7;
 const MAX_SAVED: Duration = Duration::from_millis(300);
 /// This much work in a row that has earned nothing shows that there is room for one more thread.
 const EASE_PER_THREAD: Duration = Duration::from_millis(200);
+
+/// The machine's work is counted in hundredths of a second, so it is measured over this long at least.
+const MEASURED_OVER: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct Gate {
@@ -77,12 +81,53 @@ pub(super) struct Account {
     /// For how long it had run, and had waited for a processor, when we last looked.
     last: [Duration; 2],
     saved: Duration,
+    machine: Option<Machine>,
+}
+
+/// How busy the whole machine is.
+struct Machine {
+    figures: File,
+    /// How many of its processors we may use.
+    processors: u32,
+    /// When we last looked, and for how long all had worked by then.
+    last: (Instant, Duration),
+    /// Whether that had grown by less than two thirds of what ours could do.
+    has_room: bool,
+}
+
+impl Machine {
+    fn has_room(&mut self, now: Instant) -> bool {
+        if now >= self.last.0 + MEASURED_OVER
+            && let Some([user, nice, system, _idle, _disk, hard, soft]) = numbers(&self.figures)
+        {
+            let worked = Duration::from_millis(10 * (user + nice + system + hard + soft));
+            self.has_room =
+                3 * worked.saturating_sub(self.last.1) < 2 * self.processors * (now - self.last.0);
+            self.last = (now, worked);
+        }
+        self.has_room
+    }
+}
+
+/// The first numbers in a file of the kernel's.
+fn numbers<const COUNT: usize>(file: &File) -> Option<[u64; COUNT]> {
+    let mut text = [0; 128];
+    let length = file.read_at(&mut text, 0).ok()?;
+    let words = str::from_utf8(&text[..length]).ok()?.split_whitespace();
+    Vec::from_iter(words.filter_map(|it| it.parse().ok()).take(COUNT)).try_into().ok()
 }
 
 impl Account {
-    pub fn of_this_thread() -> Self {
+    pub fn of_this_thread(processors: u32) -> Self {
+        let last = (Instant::now(), Duration::ZERO);
+        let machine = File::open("/proc/stat").ok().map(|figures| Machine {
+            figures,
+            processors,
+            last,
+            has_room: false,
+        });
         let figures = File::open("/proc/thread-self/schedstat").ok();
-        let mut account = Self { figures, saved: MAX_SAVED, ..Self::default() };
+        let mut account = Self { figures, machine, saved: MAX_SAVED, ..Self::default() };
         account.last = account.read().unwrap_or_default();
         account
     }
@@ -92,16 +137,15 @@ impl Account {
         let now = self.read()?;
         let [ran, waited] = [0, 1].map(|it| now[it].saturating_sub(self.last[it]));
         let earned = (STOPS_PER_WAIT * waited.saturating_sub(ran / USUAL_PARTS)).min(STOPS_PER_WORK * ran);
-        (self.last, self.saved) = (now, MAX_SAVED.min(self.saved + earned));
+        if !self.machine.as_mut().is_some_and(|machine| machine.has_room(Instant::now())) {
+            self.saved = MAX_SAVED.min(self.saved + earned);
+        }
+        self.last = now;
         earned.is_zero().then_some(ran)
     }
 
     fn read(&self) -> Option<[Duration; 2]> {
-        let mut text = [0; 64];
-        let length = self.figures.as_ref()?.read_at(&mut text, 0).ok()?;
-        let mut fields = str::from_utf8(&text[..length]).ok()?.split(' ');
-        let mut next = || fields.next()?.parse().ok().map(Duration::from_nanos);
-        Some([next()?, next()?])
+        Some(numbers(self.figures.as_ref()?)?.map(Duration::from_nanos))
     }
 }
 
@@ -126,7 +170,7 @@ mod tests {
 
     #[test]
     fn processors_are_scarce_until_work_in_a_row_has_found_them_free() {
-        assert_eq!(Account::of_this_thread().saved, MAX_SAVED);
+        assert_eq!(Account::of_this_thread(1).saved, MAX_SAVED);
         let gate = Gate::default();
         let ease_after = |ran_ms, waited_ms| {
             gate.settle(&mut account_after(ran_ms, waited_ms));
@@ -148,9 +192,27 @@ mod tests {
     }
 
     #[test]
+    fn waits_earn_no_stop_on_a_machine_that_is_idle_or_stolen_from() {
+        let saved_ms = |ticks: &str| {
+            let (figures, now) = (tempfile::tempfile().unwrap(), Instant::now());
+            figures.write_all_at(format!("cpu  {ticks} 0 0\ncpu0 1 2 3").as_bytes(), 0).unwrap();
+            let mut machine =
+                Machine { figures, processors: 2, last: (now, Duration::ZERO), has_room: false };
+            machine.has_room(now + HOUR);
+            let mut account = Account { machine: Some(machine), ..account_after(8, 5) };
+            account.earn();
+            account.saved.as_millis()
+        };
+        // Of 720,000 ticks, the last figure was stolen.
+        let machines =
+            ["200000 20000 90000 100000 0 0 10000 300000", "300000 90000 90000 230000 0 0 10000 0"];
+        assert_eq!(machines.map(saved_ms), [0, 12]);
+    }
+
+    #[test]
     #[cfg(target_os = "linux")]
     fn linux_shows_that_a_thread_has_run() {
-        let account = Account::of_this_thread();
+        let account = Account::of_this_thread(1);
         std::thread::sleep(Duration::from_millis(1));
         assert!(account.read().unwrap()[0] > account.last[0]);
     }
