@@ -123,7 +123,9 @@ Each numbered file records one decision: the problem, the options with their fig
 | 185 | [A list of early members for each loss](185-a-list-for-each-loss.md) | A key has up to 17 lists, and the log names one for each payout. | Yes |
 | 186 | [Payouts that share a turn](186-payouts-that-share-a-turn.md) | Custodians can trade order among liars for twice the rate. | Yes, off by default |
 | 187 | [A rest after parts](187-a-rest-after-parts.md) | Large withdrawals get a third of the signers' time while small ones wait. | Yes |
-| 188 | [Closing batches, and racing teams](188-closing-and-racing.md) | A batch closes by its list's round trip. Teams that leave a few out gain a seventh of the rate. | The teams are a patch |
+| 188 | [Closing batches, and racing teams](188-closing-and-racing.md) | A batch closes by its list's round trip. Teams that leave a few out gain a seventh of the rate. | The teams are a patch; 230 changes the rule |
+| 230 | [Fewer sessions, and turns while members leave](230-fewer-sessions.md) | Far leads stand by, a spare team counts on leavers, and nobody asks from blocks that are not final. | Yes |
+| 231 | [A gate on an idle machine](231-a-gate-on-an-idle-machine.md) | A sweep does not stop for payouts while its machine is far from busy. | Yes |
 | 149 | [One rule for the sweep's threads](149-one-rule-for-the-sweep.md) | They stop for a payout only as far as they have waited for processors. That halves a sweep on real machines, and costs a hundred signers on one host. | Yes |
 | 150 | [Slow members in a sweep](150-slow-members-in-a-sweep.md) | A member that is late is the last choice for n times its delay, and the next nonces are ordered ahead. | Yes |
 | 151 | [Where a signer's time goes](151-where-a-signers-time-goes.md) | Three fifths go on following the log, and key generation waits for the log too. Neither was cut. | Yes |

@@ -1,0 +1,63 @@
+# 230. Fewer sessions, and turns while members leave
+
+[The switches](230-trials.patch) of these trials go on `b9b20c45`. Figures in virtual time are from `providers::figures`, in ms from the first site's finality, for one seed and 25 members unless a row says otherwise.
+
+## Why 25 signers had doubled their wait
+
+[Entry 188](188-closing-and-racing.md#real-processes) left a series unexplained: 2,500 a second with the east lost waited 4 s, where the build before had 1.1 to 2.3. We ran `c8a5d824` again on 32 quiet cores, once in each of three ways.
+
+| | The wait | Payouts a second, 5 to 10 s in | From 10 to 15 s |
+|---|---|---|---|
+| the lists alone | 4,083 | 7.4 | 12.4 |
+| with the rule for closing | 4,557 | 7.4 | 12.4 |
+| with racing teams too | 3,034 | 7.4 | 12.2 |
+
+**So it was not the patch.** For as long as the old key paid, turns carried 2,080 a second, and the rest queued before the log.
+
+A member that leaves signs only after a poll, so leads did not ask it. Without the east, the west and Asia have ten members, and nine must wait. One of those left, and so did an early one, which made ten that must wait of nine. The tenth was in the south, and a turn became the 125 ms from there to Asia: 137 with the node's, or 7.3 a second. The one list of before had spilled over too, but from Europe, at 95.
+With three leavers the model does the same. A hundred members have enough to spare, which is why real machines did not show it.
+
+**Now a queued payout gets one more spare team, which counts on those who await a poll.** Each still decides for itself whether it may sign, so P1 is untouched. The poll's time passes in the queue. In the model a poll takes four ways to the west, which flatters the waits of this table but not the rate.
+
+| Three leave, the east is lost | Most a second | Median and p99 at 2,000 |
+|---|---|---|
+| without that team, and with the leads of today | 1,738 | 575, 876 |
+| with it | 4,740 | 268, 460 |
+| nobody leaves | 4,582 | 233, 283 |
+
+If exactly a threshold is left and leavers are among them, the lead still waits for its own poll first. The old key's payouts then take 608 ms for 233, at the full rate.
+
+## What each part gains
+
+| Change | Its own gain | On main |
+|---|---|---|
+| A distance is the least of the last 16 pongs | Sites that a new route has parted get their leads within 160 s, where they never did | Yes |
+| A batch closes by the whole foreseen queue | Without the east, the median is 233 for 256. With 100 members and 8% stolen it is 327 for 339, and 289 for 315 at 2,000 a second. All else is as before | Yes |
+| A lead among early members stands by while it is outrun | 12 sessions for 17, and 2 for 4 after a loss. **As the west is lost, a burst takes 591 for 573, and a light load 468 for 418** | Yes |
+| Only the two nearest sites lead, and each loss has one spare | 6 sessions. But a light load waits 638 as the west is lost, since a turn is then there and back | No |
+| Racing teams, only for payouts that are over half full | With 100 members and 8% stolen, 5,372 a second for 4,740, and 3,950 for 3,318 without the east. They take 27 sessions for 15, and 19 for 3, and no p99 is better | No |
+| Leads ask from blocks that are not final | See below | No |
+
+Racing teams need members to spare. The run has none, so they would cost most where they gain least.
+
+## The last hop
+
+We let each site's lead see blocks 70 ms sooner. That flatters the idea, since the lead also signed sooner.
+
+| | First payout of a burst | Its last | Median at 40 a second |
+|---|---|---|---|
+| all up | 113 for 143 | 282 for 318 | 163 for 193 |
+| without the east | 157 for 183 | 417 for 443 | 214 for 255 |
+| without the west | 132 for 193 | 352 for 413 | 182 for 243 |
+
+That is 3 to 7% of the hard case's 900, and nothing of the rate. The far members' own finality and their way back remain. It needs a feed of notarized blocks, and a second state at each lead that can be rolled back. After a lost leader, when it would matter, those blocks are the ones that are dropped. **We did not build it.**
+
+## One list of suspects
+
+A member that stalls a session is now the last choice as one that refuses is, for 20 s that double. That replaces its slowest answer, which counted for two minutes, and the mark on each debt. The tests of poisoned sessions pass unchanged.
+
+`TURN_WAIT` is gone. An answer that waits for its own node is refused after 5 s, as a call that waits for the log is, and the lead's timeout has long passed it over by then. `it_is_never_given_if_the_node_refuses_that` expected the refusal after 300 ms, and now expects silence until 5 s.
+
+**The probe at half a timeout stays.** No duty test misses it. But while spares are shed, it alone tells a lead who else is there, and without it a loss would cost one more round trip to the furthest member.
+
+**The signer is not smaller than the release's.** Turns, spares, slow members, the gate and the stamps each serve a case that a test shows, and we found no rule that replaces one of them.
