@@ -29,6 +29,7 @@ pub(crate) const FIRST_FOUNDER: u32 = 1 << 31;
 /// are, the more of them share the writing of one page.
 pub const MAX_CHANGES: usize = 1 << 19;
 const RECORDS_PER_SLICE: usize = 4;
+const RECORDS_PER_READ: usize = 2_048;
 
 /// Every account's balance.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,7 +57,8 @@ struct Opening {
 
 impl Opening {
     fn new(records: Vec<(Key, Amount)>) -> Self {
-        let (slices, mut starts) = (records.len().div_ceil(RECORDS_PER_SLICE), Vec::new());
+        let slices = records.len().div_ceil(RECORDS_PER_SLICE);
+        let mut starts = Vec::with_capacity(slices + 1);
         for (place, (key, _)) in (0..).zip(&records) {
             starts.resize(slice_of(key, slices) + 1, place);
         }
@@ -116,25 +118,29 @@ fn add_money(total: Amount, more: Amount) -> Result<Amount, BadBalances> {
 }
 
 impl Accounts {
-    /// Reads the opening balances that `expected` describes. Give it a buffered reader.
+    /// Reads the opening balances that `expected` describes.
     pub fn opening(expected: &BalancesFile, mut file: impl Read) -> Result<Self, BadBalances> {
         if expected.accounts > FIRST_FOUNDER.into() {
             return Err(BadBalances::TooMany);
         }
-        let mut records: Vec<(Key, Amount)> = Vec::with_capacity(expected.accounts.min(1 << 24) as usize);
-        let (mut total, mut hash) = (Amount::ZERO, Sha256::new());
-        for _ in 0..expected.accounts {
-            let (mut account, mut balance) = (Key::default(), [0; 8]);
-            file.read_exact(&mut account.0)?;
-            file.read_exact(&mut balance)?;
-            hash.update(account.0);
-            hash.update(balance);
-            if records.last().is_some_and(|(last, _)| *last >= account) {
-                return Err(BadBalances::Order(account));
+        let (count, mut records) = (expected.accounts as usize, Vec::<(Key, Amount)>::new());
+        // Growing would copy the records, and so nearly double a node's peak of memory.
+        let _or_the_count_is_false = records.try_reserve_exact(count);
+        let (mut total, mut hash, mut buffer) =
+            (Amount::ZERO, Sha256::new(), vec![[0; 40]; RECORDS_PER_READ]);
+        while records.len() < count {
+            let read = &mut buffer[..RECORDS_PER_READ.min(count - records.len())];
+            file.read_exact(read.as_flattened_mut())?;
+            hash.update(read.as_flattened());
+            for record in read {
+                let account = Key(*record.first_chunk().expect("a record has 40 bytes"));
+                let balance = Amount::from_sat(u64::from_be_bytes(*record.last_chunk().expect("the same")));
+                if records.last().is_some_and(|(last, _)| *last >= account) {
+                    return Err(BadBalances::Order(account));
+                }
+                total = add_money(total, balance)?;
+                records.push((account, balance));
             }
-            let balance = Amount::from_sat(u64::from_be_bytes(balance));
-            total = add_money(total, balance)?;
-            records.push((account, balance));
         }
         if Digest(hash.finalize().into()) != expected.sha256 || total != expected.total {
             return Err(BadBalances::Mismatch);

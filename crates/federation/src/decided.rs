@@ -84,10 +84,6 @@ impl Decided {
         self.refused.insert(mark(request));
     }
 
-    pub(crate) fn count(&self) -> u64 {
-        self.accepted.count() + self.refused.count()
-    }
-
     pub(crate) fn pages(&self) -> [Vec<&Page>; 2] {
         [self.accepted.pages(), self.refused.pages()]
     }
@@ -121,7 +117,7 @@ mod tests {
             (0..=MAX_REFUSALS_FORGOTTEN as u128).map(|it| Mark { time: [0; 6], hash: it.to_be_bytes() });
         let mut decided = Decided::default();
         marks.for_each(|mark| _ = decided.refused.insert(mark));
-        let left = [(); 2].map(|()| (decided.forget(Timestamp(1)).len(), decided.count()));
+        let left = [(); 2].map(|()| (decided.forget(Timestamp(1)).len(), decided.refused.count()));
         assert_eq!(left, [(0, 1), (0, 0)]);
     }
 }

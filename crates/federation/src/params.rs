@@ -183,7 +183,7 @@ impl Default for Params {
             max_backlog: 60_000,
             pool_coins: 500,
             max_coins: 46_000,
-            snapshot_interval: 100_000,
+            snapshot_interval: 40_000,
             log_bytes_per_s: 8_000_000,
             volume_bytes: usual_volume_bytes(),
             payouts_per_turn: usual_payouts_per_turn(),

@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeSet,
     fs::{self, File},
-    io::BufReader,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -85,7 +84,7 @@ impl Federation {
         };
         let path = service::config::resolve(&self.path, &balances.file);
         let file = File::open(&path).map_err(|error| Error::file(&path, error))?;
-        let accounts = Accounts::opening(balances, BufReader::with_capacity(1 << 16, file));
+        let accounts = Accounts::opening(balances, file);
         Ok(State::new(&self.genesis, accounts.map_err(|error| Error::file(&path, error))?))
     }
 

@@ -165,7 +165,7 @@ fn a_checkpoint_is_heard_only_from_members_of_the_active_committee() {
 }
 
 #[test]
-fn snapshots_grow_rarer_with_remembered_requests_and_in_a_ceremony() {
+fn snapshots_grow_rarer_in_a_ceremony_but_not_with_remembered_requests() {
     let mut world = World::funded(Params { snapshot_interval: 10, ..Params::default() }, &[BTC]);
     let interval = |world: &mut World| {
         while !world.state.is_snapshot_due() {
@@ -179,9 +179,9 @@ fn snapshots_grow_rarer_with_remembered_requests_and_in_a_ceremony() {
         let dust = world.request(1);
         world.post(&dust);
     }
-    assert_eq!(interval(&mut world), 12);
+    assert_eq!(interval(&mut world), 10);
     world.vote(world.rotation(4..8));
-    assert_eq!(interval(&mut world), 24);
+    assert_eq!(interval(&mut world), 20);
 }
 
 #[test]

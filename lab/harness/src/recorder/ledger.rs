@@ -2,20 +2,21 @@
 
 use std::{
     collections::HashMap,
+    pin::pin,
     sync::{Arc, Mutex},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
-use bitcoin::{Block, Transaction};
+use bitcoin::{Block, Transaction, Wtxid};
 use chain::{Client, Error};
 use federation::{FeeRate, Height, State};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use ledger::{
     clock::{Clock, Reading},
-    sim::{Decoder, Sim},
+    sim::{Decoder, Sim, Submission},
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     history::{Sighting, Submitted},
@@ -24,6 +25,7 @@ use crate::{
 
 const RETRY: Duration = Duration::from_millis(50);
 const PAGE_ROWS: u64 = 10_000;
+const PAGES_AT_ONCE: usize = 8;
 /// A ledger node that is silent for this long is lost with its provider.
 const GONE_AFTER: Duration = Duration::from_secs(10);
 
@@ -103,33 +105,27 @@ pub(super) async fn await_reports(nodes: &[(String, Sim)]) -> Result<Vec<String>
 
 /// The whole record, with its times on our clock.
 pub(super) async fn submissions(ledger: &Sim, clock: &Mutex<Clock>) -> Result<Vec<Submitted>> {
-    let (mut all, mut next) = (Vec::new(), 0);
-    let (mut transactions, mut nodes) = (HashMap::new(), HashMap::new());
-    let mut from_hex = |hex: &str| {
-        let transaction: Transaction = chain::decode(hex).ok()?;
-        Some(Arc::clone(
-            transactions.entry(transaction.compute_wtxid()).or_insert_with(|| Arc::new(transaction)),
-        ))
-    };
-    while let page = ledger.brief_submissions(next, PAGE_ROWS).await?
-        && !page.is_empty()
-    {
-        next += page.len() as u64;
-        let mut decoder = Decoder::default();
-        for it in page {
-            if let Some(transaction) = decoder.decode(&it, &mut from_hex) {
-                all.push(Submitted {
-                    time_us: it.unix_us,
-                    user: it.user,
-                    transaction,
-                    accepted: it.accepted,
-                    node: it.node.map(|name| {
-                        Arc::clone(nodes.entry(name).or_insert_with_key(|name| name.as_str().into()))
-                    }),
-                    error_us: it.error_us,
-                });
+    let (mut all, mut transactions, mut nodes) = (Vec::new(), HashMap::new(), HashMap::new());
+    // A record can have a gigabyte, so each page is decoded while the next ones are fetched.
+    let pages = stream::try_unfold(0, |from| async move {
+        let page = ledger.brief_submissions(from, PAGE_ROWS).await?;
+        let next = from + page.len() as u64;
+        anyhow::Ok((next > from).then(|| (spawn_blocking(|| decode(page)).err_into(), next)))
+    });
+    let mut pages = pin!(pages.try_buffered(PAGES_AT_ONCE));
+    while let Some(page) = pages.try_next().await? {
+        all.extend(page.into_iter().map(|(it, (wtxid, transaction))| {
+            Submitted {
+                time_us: it.unix_us,
+                user: it.user,
+                transaction: Arc::clone(transactions.entry(wtxid).or_insert(transaction)),
+                accepted: it.accepted,
+                node: it.node.map(|name| {
+                    Arc::clone(nodes.entry(name).or_insert_with_key(|name| name.as_str().into()))
+                }),
+                error_us: it.error_us,
             }
-        }
+        }));
     }
     if !nodes.is_empty() {
         all.sort_by_key(|it| it.time_us);
@@ -140,6 +136,14 @@ pub(super) async fn submissions(ledger: &Sim, clock: &Mutex<Clock>) -> Result<Ve
         (it.time_us, it.error_us) = (ours.unix_us, it.error_us + ours.error_us);
     }
     Ok(all)
+}
+
+/// The rows that have a transaction, each with that.
+fn decode(page: Vec<Submission>) -> Vec<(Submission, (Wtxid, Arc<Transaction>))> {
+    let mut decoder = Decoder::default();
+    let from_hex =
+        |hex: &str| chain::decode(hex).ok().map(|it: Transaction| (it.compute_wtxid(), Arc::new(it)));
+    page.into_iter().filter_map(|row| decoder.decode(&row, from_hex).map(|decoded| (row, decoded))).collect()
 }
 
 /// The markets that the run has set.

@@ -126,8 +126,8 @@ impl Span {
 }
 
 pub(super) struct Run<'a> {
-    history: &'a History,
-    ledger: Ledger<'a>,
+    pub(super) history: &'a History,
+    pub(super) ledger: Ledger<'a>,
     pub(super) waits: Vec<Wait>,
 }
 

@@ -26,9 +26,9 @@ use self::{
     story::{Story, time_of_share},
     trace::{Trace, Traced},
 };
-use super::{Figures, Plan};
+use super::{Figures, Plan, figures::Run};
 use crate::{
-    Devnet, History,
+    Devnet,
     devnet::Carried,
     history::Wait,
     network::{Places, Shape},
@@ -80,13 +80,7 @@ impl Timings<Collector> {
 
 impl Timings<Trace> {
     /// A table for each handover, or one for a steady run.
-    pub fn write(
-        self,
-        devnet: &Devnet,
-        history: &History,
-        waits: &[Wait],
-        spans: &[(Option<&Carried>, &Figures)],
-    ) -> Result<()> {
+    pub fn write(self, devnet: &Devnet, run: &Run, spans: &[(Option<&Carried>, &Figures)]) -> Result<()> {
         let Some((mut file, shape, trace)) = self.0 else { return Ok(()) };
         // Hosts are taken to be as far apart as the relays would put their providers, unless one has answered sooner than that.
         let spread = Shape { places: Some(Places::Providers), ..shape };
@@ -98,9 +92,9 @@ impl Timings<Trace> {
         let pairs = names().flat_map(|from| names().map(move |to| (from, to)));
         let delays: HashMap<_, _> =
             pairs.map(|it| (it, shape.one_way_delay(devnet, it.0, it.1).as_secs_f64() * 1e3)).collect();
-        let (story, mut out) = (Story::new(history, &trace), Markdown::default());
+        let (story, mut out) = (Story::new(run.history, &run.ledger, &trace), Markdown::default());
         for span in spans {
-            write_table(&story, waits, *span, &|from, to| delays[&(from, to)], &mut out);
+            write_table(&story, &run.waits, *span, &|from, to| delays[&(from, to)], &mut out);
         }
         writeln!(file, "{}", out.0.trim_end()).context("cannot write the timings")
     }

@@ -43,9 +43,8 @@ pub(super) struct Signing {
 }
 
 impl<'a> Story<'a> {
-    pub fn new(history: &'a History, trace: &'a Trace) -> Self {
-        let (ledger, mut plans, mut sessions) =
-            (Ledger::of(history), BTreeMap::new(), HashMap::<_, Vec<_>>::new());
+    pub fn new(history: &'a History, ledger: &Ledger, trace: &'a Trace) -> Self {
+        let (mut plans, mut sessions) = (BTreeMap::new(), HashMap::<_, Vec<_>>::new());
         for (block, event) in history.events() {
             if let Event::Planned { transaction } = event {
                 let taken =

@@ -2,6 +2,7 @@
 
 use std::{collections::HashMap, ops::Range};
 
+use rayon::prelude::*;
 use service::stages::{Machine, Point, tag};
 
 use super::{
@@ -47,13 +48,15 @@ pub(in super::super) struct Trace {
     pub(super) nodes: Vec<Traced>,
     /// Each in the order of time.
     by_point: HashMap<Point, Vec<Mark>>,
-    by_subject: HashMap<(Point, u64), Vec<Mark>>,
+    /// Each in the order of subject, and then of time.
+    by_subject: HashMap<Point, Vec<Mark>>,
 }
 
 impl Trace {
     pub(super) fn of(devnet: &Devnet, mut told: Vec<(String, Told)>) -> Self {
         told.sort_by_key(|(name, _)| (name.chars().next(), name.len(), name.clone()));
-        let (cards, mut nodes, mut marks) = (devnet.cards().unwrap_or_default(), Vec::new(), Vec::new());
+        let (cards, mut nodes, mut marks) =
+            (devnet.cards().unwrap_or_default(), Vec::new(), HashMap::<_, Vec<_>>::new());
         let running = devnet.processes();
         for (name, told) in told {
             let node = devnet.node(&name).ok();
@@ -77,20 +80,18 @@ impl Trace {
                 traced
                     .readings
                     .extend(readings.filter_map(|(at, it)| Some((clock.to_ours(at.theirs), life, it?))));
-                marks.extend(told.stamps.into_iter().map(|it| {
+                for it in told.stamps {
                     let time = clock.to_ours(ms(it.time_us));
-                    (it.point, Mark { time, node: nodes.len(), life, subject: it.subject, detail: it.detail })
-                }));
+                    let mark = Mark { time, node: nodes.len(), life, subject: it.subject, detail: it.detail };
+                    marks.entry(it.point).or_default().push(mark);
+                }
             }
             nodes.push(traced);
         }
-        marks.sort_by(|(_, a), (_, b)| a.time.total_cmp(&b.time));
-        let mut trace = Self { nodes, ..Self::default() };
-        for (point, mark) in marks {
-            trace.by_point.entry(point).or_default().push(mark);
-            trace.by_subject.entry((point, mark.subject)).or_default().push(mark);
-        }
-        trace
+        marks.values_mut().for_each(|marks| marks.par_sort_by(|a, b| a.time.total_cmp(&b.time)));
+        let mut by_subject = marks.clone();
+        by_subject.values_mut().for_each(|marks| marks.par_sort_by_key(|it| it.subject));
+        Self { nodes, by_point: marks, by_subject }
     }
 
     pub(super) fn all(&self, point: Point) -> &[Mark] {
@@ -104,7 +105,9 @@ impl Trace {
     }
 
     pub(super) fn marks(&self, point: Point, subject: u64) -> &[Mark] {
-        self.by_subject.get(&(point, subject)).map_or(&[], Vec::as_slice)
+        let all = self.by_subject.get(&point).map_or(&[][..], Vec::as_slice);
+        let all = &all[all.partition_point(|it| it.subject < subject)..];
+        &all[..all.partition_point(|it| it.subject == subject)]
     }
 
     /// The earliest, at any node.
