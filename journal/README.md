@@ -243,3 +243,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 226 | [False verdicts, and who calls whom](226-false-verdicts-and-who-calls.md) | Probation follows lateness, patience learns from queues, and one of two replicas calls. | Yes |
 | 227 | [The pace stays](227-the-pace-stays.md) | Rarer blocks cost real machines more than they spare one host. | Yes |
 | 228 | [Each encoding once](228-each-encoding-once.md) | What the log's crate has merged and deleted. | Yes |
+| 221 | [Restarts and snapshots at four million coins](221-restarts-and-snapshots.md) | Bytes count toward a snapshot, and held deposits lie in pages. | Yes |

@@ -396,3 +396,5 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 946 | [During a pause, a thief could lock an account's owner out](946-a-pause-let-a-thief-lock-the-owner-out.md) | fixed before any release | Nor can the owner set a first policy then. |
 | 947 | [A busy account's approvers could sign nothing](947-a-busy-account-could-not-be-guarded.md) | fixed before any release | |
 | 948 | [The proof of one request could pass for the closing of an order](948-a-freeze-proved-a-closing.md) | fixed before any release | |
+| 920 | [A restart replayed millions of deposits](920-a-restart-replayed-millions-of-deposits.md) | fixed | |
+| 921 | [A false length in a snapshot could end the process](921-a-false-length-in-a-snapshot.md) | fixed before any release | |

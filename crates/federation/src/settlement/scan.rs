@@ -89,6 +89,13 @@ pub struct Watchlist {
     pub addresses: u32,
 }
 
+impl Watchlist {
+    /// Does the work that a process's first [`scan`] would otherwise wait for.
+    pub fn prepare(&self) {
+        threshold::find_offsets(&Vec::from_iter(self.keys.last().map(|key| key.0)), self.addresses, &[]);
+    }
+}
+
 /// Finds every output to a watched address. With millions of those it can take seconds, above all a process's first time.
 pub fn scan(block: &Block, height: Height, watched: &Watchlist) -> (Summary, Vec<Chunk>) {
     scan_under(RULES, block, height, watched)

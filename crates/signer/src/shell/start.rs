@@ -68,6 +68,9 @@ async fn start(config: &Config, file: &Path, aside: Handle, reader: Handle) -> R
     };
     let follower = aside.spawn(async move { Follower::start(&federation, options).await });
     let follower = follower.await.map_err(io::Error::other)??;
+    // The first scan needs the table of addresses, which can be built while the log is replayed.
+    let watched = follower.state().watchlist(follower.state().watched());
+    aside.spawn_blocking(move || watched.prepare());
     let writer = {
         let _aside = aside.enter();
         follower.writer(follower::LINGER)

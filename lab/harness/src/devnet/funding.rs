@@ -97,14 +97,15 @@ impl Devnet {
         Ok(transactions)
     }
 
-    /// Millions of coins would overflow the mempool, and outlast our patience. So each instalment settles before the next.
+    /// Millions of coins would overflow the mempool, and outlast our patience. So each instalment is mined while the one
+    /// before it settles, and no sooner.
     async fn pay_in(&self, transactions: &[Transaction], follower: &mut Follower) -> Result<()> {
         let info: Value = self.ledger.client().call("getmempoolinfo", json!([])).await?;
         let most = info["maxmempool"].as_u64().context("the mempool has no limit")? / MEMPOOL_PER_INSTALMENT;
-        let mut bytes = 0;
+        let (mut bytes, mut buried) = (0, Height(0));
         for transaction in transactions {
             if bytes > most {
-                let height = self.bury_mempool().await?;
+                let height = std::mem::replace(&mut buried, self.bury_mempool().await?);
                 follow::until(follower, "an instalment to settle", |it| it.state.settled_height() >= height)
                     .await?;
                 bytes = 0;
