@@ -180,7 +180,7 @@ async fn no_bit_of_a_keys_credentials_can_change() {
 fn overflowing(truth: &Snapshot) -> (Checkpoint, Vec<u8>) {
     let held = |vout| {
         let outpoint = OutPoint::new(Txid::all_zeros(), vout);
-        (outpoint, outpoint, 1_u64 << 63, [0_u8; 10])
+        (outpoint, Some((outpoint, 1_u64 << 63, [0_u8; 10])))
     };
     let (held, (name, bytes)) = (to_stdvec(&vec![held(0), held(1)]).unwrap(), truth.encode());
     let with_them_at = |at: usize| {
