@@ -63,4 +63,4 @@ Such a replica still waits for a standstill of 15 view timeouts, and the manual 
 
 ## Tests
 
-Each new test in `leaders.rs` failed with its rule taken out. The old ones are unchanged, but for cuts that now drop more. The test of who calls plays the rule alone, and none on real processes fails for sure without it.
+Each new test in `leaders.rs` failed with its rule taken out. The old ones are unchanged, but for cuts that now drop more. The earlier excuse hid one planted bug, that a single objection gives a term up, from the test of a voter's hiccup. A new test stalls one link alone, and catches it. The test of who calls plays the rule alone, and none on real processes fails for sure without it.

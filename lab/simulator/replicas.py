@@ -66,8 +66,8 @@ BUGS = [
         "one objection gives a term up",
         ".filter(objects).count() >",
         "SOUND usize::from(!BUG) *",
-        "one_voters_hiccup",
-        "left == right",
+        "stalls_only_objects",
+        "given_up",
     ),
     Bug(
         "demands are not judged",

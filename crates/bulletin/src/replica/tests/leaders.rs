@@ -200,6 +200,18 @@ fn one_voters_hiccup_deposes_nobody_although_every_vote_is_needed() {
     });
 }
 
+/// All its other links are well, so nothing excuses the leader in its eyes.
+#[test]
+fn a_voter_whose_link_from_the_leader_stalls_only_objects() {
+    play(0, PROVIDERS, async |world| {
+        world.fault(2, |it| it.deaf_to_the_first_until = elapsed() + ms(600));
+        world.run(ms(500)).await;
+        assert_eq!(lock(&world.net).ports[2].objections, 1);
+        world.run(ms(1_000)).await;
+        assert!(!world.has_anyone_given_up());
+    });
+}
+
 /// What was sent meanwhile is lost.
 #[test]
 fn a_link_that_comes_late_or_comes_back_deposes_nobody() {

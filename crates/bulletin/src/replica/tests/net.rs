@@ -57,6 +57,8 @@ pub struct Fault {
     /// Until then what it should get waits, as TCP would have it. What it sends has its own time.
     pub deaf_until: Duration,
     pub mute_until: Duration,
+    /// The same for what the first replica sends it, and nothing else.
+    pub deaf_to_the_first_until: Duration,
     /// Its links are down. Messages are lost, and so are those on their way.
     pub is_cut_off: bool,
     /// It gets no vote to finalize, and no finality certificate.
@@ -73,7 +75,7 @@ pub struct Port {
     /// Those of its present run.
     pub inboxes: Option<[mpsc::UnboundedSender<Message<PublicKey>>; 5]>,
     busy_until: Duration,
-    objections: u32,
+    pub objections: u32,
     pub has_forgotten: bool,
     pub counts_as_faulty: bool,
     /// Its votes in each view: to notarize which block, to give up, and to finalize.
@@ -156,6 +158,8 @@ impl Net {
         else {
             return;
         };
+        let arrival =
+            if from == 0 { arrival.max(self.ports[to].fault.deaf_to_the_first_until) } else { arrival };
         let (inbox, sender, last) =
             (inboxes[channel].clone(), self.keys[from].clone(), self.arrivals.entry((from, to)));
         let arrival = *last.and_modify(|it| *it = arrival.max(*it)).or_insert(arrival);
