@@ -245,9 +245,13 @@ fn read_live(
     let mut waiting: Option<(Height, Instant)> = None;
     loop {
         let Ok(first) = Handle::current().block_on(patiently(reader.next())) else {
+            let lack = Some(federation.lack().borrow().trim_end().to_owned()).filter(|it| !it.is_empty());
             let fault = reader.check_file().err();
             *may_be_old =
                 fault.is_none() && Handle::current().block_on(federation.ends_at(auditor.state().position()));
+            if let Some(lack) = lack.filter(|_| fault.is_none() && !*may_be_old) {
+                return Err(Error::Lacks(lack).into());
+            }
             let why = federation.or_a_missed_cut(fault.unwrap_or_else(|| Error::Lacks(SILENCE.into())));
             return if *may_be_old { Ok(()) } else { Err(Handle::current().block_on(why).into()) };
         };

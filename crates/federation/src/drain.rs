@@ -8,7 +8,7 @@ use crate::{State, Timestamp, books::signed};
 
 /// A loss is remembered for this many of the ledger's blocks, which is six hours on Bitcoin.
 const WINDOW_BLOCKS: u64 = 36;
-/// On a fast ledger it is remembered for this long, so that the cost of one handover does not look like a trend.
+/// On a fast ledger it is remembered for this long.
 const LEAST_WINDOW_MS: u64 = 600_000;
 /// The reserve is draining if the same loss in every window would use it up within this time.
 const WARNING_MS: u64 = 3 * 86_400_000;
@@ -16,6 +16,13 @@ const WARNING_MS: u64 = 3 * 86_400_000;
 /// The reserve at each settled block of the window that no later one has matched, in satoshis. The highest is first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Highs(Vector<(Timestamp, i64)>);
+
+impl Highs {
+    /// Leaves out a cost that is no trend, since the custodians have voted for it.
+    pub(crate) fn excuse(&mut self, cost: Amount) {
+        self.0.iter_mut().for_each(|(_, high)| *high -= signed(cost).to_sat());
+    }
+}
 
 /// A fall of the reserve that would soon take it to its floor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

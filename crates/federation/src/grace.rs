@@ -79,11 +79,21 @@ impl State {
             }
         }
         if tips.len() >= committee.threshold() {
-            for window in self.epochs.unstarted.values_mut() {
-                window.later_s.get_or_insert(self.now.0 / 1_000 + self.params.grace_margin_s);
-            }
+            self.time_grace_windows();
         }
         self.epochs.extensible = Some(windows);
+    }
+
+    /// For a forecast: as if a threshold of members had just given today's tip.
+    pub(crate) fn presume_grace_tips(&mut self) {
+        self.epochs.extensible = None;
+        self.time_grace_windows();
+    }
+
+    fn time_grace_windows(&mut self) {
+        for window in self.epochs.unstarted.values_mut() {
+            window.later_s.get_or_insert(self.now.0 / 1_000 + self.params.grace_margin_s);
+        }
     }
 
     /// Runs before the block's outputs are classified. Unless the block is later than an activation, it uses up none of that window.

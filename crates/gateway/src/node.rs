@@ -77,6 +77,7 @@ pub async fn run(file: &Path, start_anew: fn()) -> Result<(), Error> {
         decision_timeout: Duration::from_millis(config.decision_timeout_ms),
         streams: Streams::new(limits.connections.min(service::http::spare_descriptors())),
         overview: Default::default(),
+        forecast: Default::default(),
         progress: follower.progress(),
         present: Present::default(),
         roll_call: RollCall::new(federation.clone(), follower.progress()),

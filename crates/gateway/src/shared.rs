@@ -40,6 +40,7 @@ pub(crate) struct Gateway {
     pub streams: Streams,
     /// The last overview, with when it was begun and whether its caller had reached the present.
     pub overview: tokio::sync::Mutex<Option<(Instant, bool, Overview)>>,
+    pub forecast: Mutex<crate::http::forecast::Kept>,
     pub progress: Progress,
     pub present: Present,
     pub roll_call: RollCall,

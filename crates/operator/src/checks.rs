@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, bail};
+use federation::settlement::Forecast;
 use serde::Serialize;
 use service::logins::without_logins;
 
@@ -11,6 +12,9 @@ use service::logins::without_logins;
 pub struct Checks {
     ok: bool,
     checks: Vec<Check>,
+    /// The handover that a motion would begin or change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) forecast: Option<Forecast>,
 }
 
 #[derive(Serialize)]
@@ -30,7 +34,7 @@ enum Outcome {
 
 impl Checks {
     pub(crate) fn new() -> Self {
-        Self { ok: true, checks: Vec::new() }
+        Self { ok: true, checks: Vec::new(), forecast: None }
     }
 
     /// Records a check that must pass.

@@ -8,7 +8,7 @@ use client::{
     api::{Ceremony, CeremonyPhase, Motion, RotationPhase, Status},
     words::{names, span, word},
 };
-use federation::Epoch;
+use federation::{Epoch, Height, settlement::Forecast};
 use serde::Serialize;
 
 /// A rotation, or the founding.
@@ -90,6 +90,9 @@ impl Progress {
             CeremonyPhase::Aborted => Stage::Aborted,
             // The two answers are from different moments: the earlier one decides.
             CeremonyPhase::Activated if status.epoch == Some(ceremony.epoch) => {
+                // It is worked out in the background, and a gateway of rules 4 has none.
+                let forecasts = gateway.forecast().await.map_or(Vec::new(), |it| it.items);
+                steps.extend(forecasts.iter().filter_map(|forecast| forecast_step(&status, forecast)));
                 steps.extend(handover_steps(&status));
                 if status.sweeps.is_empty() { Stage::Done } else { Stage::Sweeping }
             }
@@ -139,6 +142,22 @@ fn ceremony_steps(ceremony: &Ceremony) -> Vec<Step> {
     steps
 }
 
+/// The blocks since the forecast, of those that it gave until retirement.
+fn forecast_step(status: &Status, forecast: &Forecast) -> Option<Step> {
+    let left: u64 =
+        status.sweeps.iter().map(|it| it.remaining.count + it.in_flight.count).reduce(|a, b| a + b)?;
+    let is_moved = left * 99 <= status.sweeps.iter().map(|it| it.swept.count).sum::<u64>();
+    let by = |height: Option<Height>| height.map_or("(not in sight)".into(), |it| it.to_string());
+    let [value, coins, retired] = [forecast.value_moved, forecast.coins_moved, forecast.retired].map(by);
+    let mut waiting =
+        format!("99% of the value by block {value}, of the coins by {coins}, retired at {retired}");
+    let late_coins = forecast.coins_moved.filter(|_| !is_moved).map(|due| status.settled_height.since(due));
+    let late = late_coins.max(forecast.retired.map(|due| status.tip.since(due)));
+    waiting.extend(late.filter(|blocks| *blocks > 0).map(|blocks| format!("; {blocks} blocks LATE")));
+    let total = forecast.retired.map_or(Forecast::HORIZON_BLOCKS, |due| due.since(forecast.tip));
+    Some(Step { name: "forecast blocks".into(), done: status.tip.since(forecast.tip), total, waiting })
+}
+
 fn handover_steps(status: &Status) -> Vec<Step> {
     let mut steps = Vec::new();
     for sweep in &status.sweeps {
@@ -158,10 +177,13 @@ fn handover_steps(status: &Status) -> Vec<Step> {
             let left = height.since(status.settled_height);
             steps.push(step("seasoning blocks", status.params.seasoning_blocks.saturating_sub(left), left));
         }
-        let waiting =
-            sweep.waits_until.map(|height| format!("waiting for cheaper fees, until block {height}"));
-        let swept = step("coins swept", sweep.swept.count, sweep.remaining.count + sweep.in_flight.count);
-        steps.push(Step { waiting: waiting.unwrap_or_default(), ..swept });
+        let (pending, remaining) = (sweep.in_flight.count, sweep.remaining.count);
+        let mut waiting = format!("{pending} are on their way ");
+        let free = remaining - sweep.young.count.min(remaining);
+        waiting.extend(
+            sweep.waits_until.map(|end| format!("and {free} wait for cheaper fees, until block {end} ")),
+        );
+        steps.push(Step { waiting, ..step("coins swept", sweep.swept.count, remaining + pending) });
     }
     if let (Some(last), Some(rotation)) = (steps.last_mut(), &status.rotation) {
         last.wait_for(&rotation.awaited, None);

@@ -44,11 +44,11 @@ impl fmt::Display for AccountName {
     }
 }
 
-/// Either form.
+/// Either form. Hex may have the `hex:` that [a payee](crate::words::payee) needs.
 impl FromStr for AccountName {
     type Err = BadAccountName;
     fn from_str(text: &str) -> Result<Self, BadAccountName> {
-        text.parse().map(Self).or_else(|_| Self::checked(text))
+        text.strip_prefix("hex:").unwrap_or(text).parse().map(Self).or_else(|_| Self::checked(text))
     }
 }
 
@@ -72,7 +72,7 @@ mod tests {
     fn both_forms_are_read_and_no_single_typo_passes_the_checksum() {
         let name = AccountName(Key(std::array::from_fn(|byte| byte as u8)));
         let text = name.to_string();
-        for form in [text.clone(), text.to_uppercase(), name.0.to_string()] {
+        for form in [text.clone(), text.to_uppercase(), name.0.to_string(), format!("hex:{}", name.0)] {
             assert_eq!(form.parse::<AccountName>().unwrap(), name);
         }
         for (place, wrong) in (0..text.len()).flat_map(|place| ('0'..='z').map(move |c| (place, c))) {

@@ -267,6 +267,11 @@ impl Client {
         self.get_newest("ceremonies", &(), |it: &List<_>| (it.caught_up, it.position)).await
     }
 
+    /// The forecast of the handover under way, once the gateway has worked it out.
+    pub async fn forecast(&self) -> Result<List<federation::settlement::Forecast>, Error> {
+        self.get("forecast", &()).await
+    }
+
     /// An account's balance.
     pub async fn account(&self, account: &Key) -> Result<Account, Error> {
         self.get(format!("accounts/{account}"), &()).await

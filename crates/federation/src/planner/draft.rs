@@ -71,6 +71,9 @@ impl State {
             self.fix_cue(&transaction);
         }
         self.reserve -= signed(transaction.cost());
+        if transaction.purpose == Purpose::Sweep {
+            self.highs.excuse(transaction.cost());
+        }
         self.vault.launch(Arc::clone(&transaction));
         self.emit(Event::Planned { transaction });
     }

@@ -286,6 +286,8 @@ impl Chaos {
                 self.amend(draw);
             }
         }
+        // Anyone can have a gateway forecast any state.
+        self.world.state.forecast_rotation();
         self.heal();
         self.check_withdrawals();
         self.check_coins();

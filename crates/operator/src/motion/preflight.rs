@@ -4,10 +4,11 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bulletin::{ReplicaInfo, Sighting};
-use client::words::sat;
+use client::words::{sat, span};
 use federation::governance::{Action, Motion};
 use federation::providers::{ProviderLoss, Quorum};
-use federation::{Amendment, Amount, Card, Epoch, FeeRate, Rules, State, genesis::Replica};
+use federation::settlement::Forecast;
+use federation::{Amendment, Amount, Card, Epoch, FeeRate, Height, Rules, State, genesis::Replica};
 use follower::census::Health;
 use futures::future::join_all;
 use replica::{Clock, check_clock};
@@ -66,8 +67,12 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
         quorums.push(Quorum::of_key(next, committee, |card| ready.contains(&card.name)));
         checks.require("old key", active_key_can_sign(state, "the sweep"));
         for (epoch, holders) in state.keys_in_use() {
-            let able = holders.members.iter().filter(|card| is_able(epoch, card)).count();
-            checks.advise(&format!("margin of epoch {epoch}"), margin(able, holders.threshold()));
+            let able = Vec::from_iter(holders.members.iter().filter(|card| is_able(epoch, card)));
+            let leaving = able.iter().filter(|card| committee.member(&card.identity).is_none()).count();
+            checks.advise(
+                &format!("margin of epoch {epoch}"),
+                margin(able.len(), leaving, holders.threshold()),
+            );
         }
         let state = amended.as_ref().unwrap_or(state);
         checks.require("reserve", reserve_covers_sweep(state, state.sweep_fee_rate(), Amount::ZERO));
@@ -81,8 +86,8 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
             Some(ready) => ready,
             None => replicas_that_answer(log).await,
         };
-        let replicas = &amended.as_ref().unwrap_or(state).volume().replicas;
-        quorums.push(Quorum::of_log(replicas, |card| ready.contains(&card.name)));
+        let next = amended.as_ref().unwrap_or(state);
+        quorums.push(Quorum::of_log(&next.volume().replicas, |card| ready.contains(&card.name)));
         for loss in ProviderLoss::of_each(&quorums) {
             let (subject, reason) = (format!("loss of provider {}", loss.name()), loss.reason);
             checks.advise(
@@ -90,15 +95,35 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
                 if loss.outlasted == Some(true) { Ok(reason) } else { Err(anyhow!(reason)) },
             );
         }
+        checks.forecast =
+            if motion.action.committee().is_some() { next.forecast_rotation() } else { next.forecast() };
+        if let Some(words) = checks.forecast.as_ref().map(|forecast| foretell(next, forecast)) {
+            checks.advise("forecast", words);
+        }
     }
     checks
 }
 
-fn margin(able: usize, needed: usize) -> Result<String> {
-    let count = format!("{able} members can sign, and it needs {needed}");
-    ensure!(able >= needed, "{count}, so its coins cannot move");
-    ensure!(able > needed, "{count}, so one more loss would freeze its coins");
-    Ok(count)
+fn margin(able: usize, leaving: usize, needed: usize) -> Result<String> {
+    let count = format!("it needs {needed}, and {able} members can sign, of whom {leaving} will leave");
+    ensure!(able >= needed, "{count}. Its coins cannot move");
+    ensure!(able > needed, "{count}. One more loss would freeze its coins");
+    Ok(format!("{count}. Until it has retired, {} may fail or leave", able - needed))
+}
+
+fn foretell(state: &State, forecast: &Forecast) -> Result<String> {
+    let after = |height: Option<Height>| match height.map(|it| it.since(forecast.tip)) {
+        Some(blocks) => format!("{blocks} blocks ({})", span(blocks * state.params().block_interval_ms)),
+        None => format!("OVER {} blocks", Forecast::HORIZON_BLOCKS),
+    };
+    let [value, coins, retired] = [forecast.value_moved, forecast.coins_moved, forecast.retired].map(after);
+    let (cost, rate) = (sat(forecast.cost.to_sat()), state.sweep_fee_rate());
+    let words = format!(
+        "99% of the value moves in {value}, 99% of the coins in {coins}, and retirement takes {retired}. \
+         The sweeps cost {cost}. That is at {rate} sat/vB and today's load"
+    );
+    ensure!(forecast.retired.is_some(), words);
+    Ok(words)
 }
 
 async fn replicas_that_answer(log: &Log) -> Vec<String> {

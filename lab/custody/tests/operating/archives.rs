@@ -73,6 +73,13 @@ async fn the_first_volume_is_archived_and_pruned_and_nodes_that_lack_it_come_bac
     founders.operators[DAVE].hot.kill("bulletin").await;
     founders.assert_pays().await;
     founders.alice().step("end-volume").await;
+
+    // Bob's emptied replica may have copied the volume.
+    founders.operators[BOB].hot.kill("bulletin").await;
+    fs::remove_dir_all(founders.operators[CAROL].hot.file("archive")).unwrap();
+    let audit = founders.alice().attempt("custody audit --genesis genesis.toml").await;
+    let said = String::from_utf8_lossy(&audit.stderr);
+    assert!(!audit.status.success() && said.contains("the replicas do not have volume 0"), "{said}");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use bitcoin::OutPoint;
 
 use crate::documents::step;
 use crate::founders::{FIRST_BALANCE, Founders, RECIPIENT, bid, deposit_fee};
-use crate::machine::labelled;
+use crate::machine::{eventually, labelled};
 
 const BOB: usize = 1;
 const CAROL: usize = 2;
@@ -79,6 +79,36 @@ async fn a_late_deposit_is_released_although_a_leaver_has_destroyed_its_keys() {
     assert!(balance["balance"].as_u64() > Some(FIRST_BALANCE), "{balance}");
 }
 
+#[tokio::test]
+async fn a_handover_is_forecast_and_watched_and_the_next_vote_counts_the_signers_of_both_keys() {
+    let mut founders = Founders::found_with("--set grace_blocks=2000").await;
+    bring_in_erin(&mut founders).await;
+    let checks = founders.alice().retry_script("custody motion check new.motion --json").await;
+    let forecast = &serde_json::from_str::<serde_json::Value>(&checks).unwrap()["forecast"];
+    let blocks = |name: &str| forecast[name].as_u64().unwrap() - forecast["tip"].as_u64().unwrap();
+    assert!(blocks("value_moved") < 10 && (2_000..2_010).contains(&blocks("retired")), "{forecast}");
+    founders.vote([0, BOB, CAROL]).await;
+
+    eventually("the forecast", async || {
+        let progress = founders.alice().json("watch --epoch 1 --until active").await;
+        let step = progress["steps"].as_array()?.iter().find(|step| step["name"] == "forecast blocks")?;
+        let blocks = step["total"].as_u64().unwrap();
+        assert!((1_800..2_010).contains(&blocks) && step["waiting"].as_str()?.starts_with("99%"), "{step}");
+        Some(())
+    })
+    .await;
+
+    founders.operators[DAVE].hot.kill("signer").await;
+    founders.alice().run("custody motion new rotate").await;
+    eventually("the log to miss Dave", async || {
+        let review = founders.alice().retry_script(step("review")).await;
+        let line =
+            |epoch| review.lines().find(|line| line.contains(&format!("margin of epoch {epoch}"))).unwrap();
+        (line(0).contains("One more loss would freeze") && line(1).starts_with("ok")).then_some(())
+    })
+    .await;
+}
+
 async fn mistype_the_account(Founders { depositor, account, .. }: &Founders) {
     let typo =
         format!("{}{}{}", &account[..20], if &account[20..21] == "q" { "p" } else { "q" }, &account[21..]);
@@ -88,7 +118,10 @@ async fn mistype_the_account(Founders { depositor, account, .. }: &Founders) {
         assert!(refusal.status.code() == Some(2) && String::from_utf8_lossy(&refusal.stderr).contains(why));
     }
     assert!(depositor.run(&format!("custody account deposit hex:{key}")).await.contains(&key));
-    assert_eq!(depositor.json(&format!("account balance {key}")).await["account"], key);
+    for form in [key.clone(), format!("hex:{key}")] {
+        assert_eq!(depositor.json(&format!("account balance {form}")).await["account"], key);
+        assert_eq!(depositor.json(&format!("account statement {form}")).await["account"], key);
+    }
 }
 
 async fn withdraw_twice_and_be_paid_once(founders: &Founders) {

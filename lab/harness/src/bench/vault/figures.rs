@@ -6,7 +6,12 @@ use bitcoin::OutPoint;
 use federation::{Height, Planned, Purpose, State};
 use serde::Serialize;
 
-use super::{clients::Clients, miner::Miner, sponsorship::Sponsorship};
+use super::{
+    clients::Clients,
+    forecasts::{Comparison, Trial},
+    miner::Miner,
+    sponsorship::Sponsorship,
+};
 use crate::{bench::percentile, history::ENDLESS};
 
 /// The figures of one scenario. Over several plays, counts add up and the rest are the worst.
@@ -39,6 +44,8 @@ pub struct Figures {
     pub handover_vbytes: u64,
     pub handover_overhead_vbytes: u64,
     pub handover_fees: u64,
+    pub forecast_error_percent: u64,
+    pub forecasts: Vec<Comparison>,
     pub coins_at_start: u64,
     pub coins_at_handover: u64,
     pub coins_at_most: u64,
@@ -56,6 +63,8 @@ impl Figures {
         combine!(f64::max => payout_fees_over_market);
         combine!(u64::max => handover_blocks, sweep_p99_blocks, handover_vbytes, handover_overhead_vbytes);
         combine!(u64::max => handover_fees, coins_at_start, coins_at_most, coins_at_end, young_coins_at_end);
+        combine!(u64::max => forecast_error_percent);
+        self.forecasts.extend(other.forecasts);
         // Fewer coins would make the handover easier.
         combine!(u64::min => coins_at_handover);
         combine!(u64::max => mean_price, sponsor_fees, sponsor_month_fees, sponsor_children_at_once);
@@ -85,6 +94,7 @@ pub(super) struct Meter {
     handover: Option<Height>,
     /// The coins that the ledger showed at activation, and that are not spent yet.
     unswept: HashSet<OutPoint>,
+    pub(super) trial: Option<Trial>,
 }
 
 impl Meter {
@@ -121,10 +131,16 @@ impl Meter {
     pub(super) fn retired(&mut self, miner: &Miner) {
         let blocks = self.handover.take().map_or(0, |start| miner.tip().since(start));
         self.figures.handover_blocks = self.figures.handover_blocks.max(blocks);
+        if let Some(comparison) = self.trial.take().map(|trial| trial.retired(miner)) {
+            self.figures.forecast_error_percent =
+                self.figures.forecast_error_percent.max(comparison.error_percent());
+            self.figures.forecasts.push(comparison);
+        }
     }
 
     /// A hook counts as a fee, since it never comes back.
     pub(super) fn planned(&mut self, planned: &Planned) {
+        self.trial.iter_mut().for_each(|trial| trial.planned(planned));
         self.fees += planned.cost().to_sat();
         self.payout_fees += if planned.is_payout() { planned.cost().to_sat() } else { 0 };
         if planned.purpose != Purpose::Sweep {
@@ -149,6 +165,7 @@ impl Meter {
         state: &State,
         clients: &Clients,
     ) {
+        self.trial.iter_mut().for_each(|trial| trial.mined(ours, miner));
         if let Some(start) =
             self.handover.filter(|_| self.unswept.len() as u64 * 100 > self.figures.coins_at_handover)
         {

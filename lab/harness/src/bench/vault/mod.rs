@@ -8,6 +8,7 @@ mod attackers;
 mod clients;
 mod committee;
 mod figures;
+mod forecasts;
 mod market;
 mod miner;
 mod play;
@@ -29,7 +30,7 @@ use serde::Serialize;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Plan {
     /// Play only the scenarios whose names start with this: fast-blocks, slow-blocks, slow-deposits, full-blocks, run (run-equal-1s to
-    /// run-heavy-10m), fee-market, quarter, year, hostile-clients or outbid.
+    /// run-heavy-10m), fee-market, quarter, year, hostile-clients or outbid. With `drawn`, each seed draws a vault and a market.
     #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
     pub scenario: String,
     /// The first seed. The same seed gives the same figures.
@@ -63,18 +64,23 @@ pub struct Report {
 pub fn run(plan: &Plan, settings: &[(String, String)], say: impl Fn(String) + Sync) -> Result<Report> {
     let mut scenarios = scenarios::all(plan.run_blocks);
     scenarios.retain(|scenario| scenario.name.starts_with(&plan.scenario));
+    let (seeds, is_drawn) = (
+        Vec::from_iter((0..plan.seeds).map(|it| plan.seed.wrapping_add(it))),
+        plan.scenario == scenarios::DRAWN,
+    );
+    scenarios.extend(seeds.iter().filter(|_| is_drawn).map(|seed| Scenario::drawn(*seed)));
     ensure!(!scenarios.is_empty(), "no scenario's name starts with `{}`; --help lists them", plan.scenario);
     for scenario in &mut scenarios {
         scenario.reserve = plan.reserve_btc.map(Amount::from_int_btc).or(scenario.reserve);
         scenario.sponsor = Amount::from_int_btc(plan.sponsor_btc);
         scenario.estimate_lag = plan.estimate_lag;
     }
-    let measure = |scenario: &Scenario| {
-        let seeds = (0..plan.seeds).map(|index| plan.seed.wrapping_add(index));
+    let measure = |(index, scenario): (usize, &Scenario)| {
+        let seeds = if is_drawn { &seeds[index..=index] } else { &seeds }.iter().copied();
         let plays: Vec<_> = seeds.flat_map(|seed| scenario.variants().map(move |it| (it, seed))).collect();
         let figures: Result<Vec<_>> = plays.par_iter().map(|(it, seed)| it.play(settings, *seed)).collect();
         say(format!("{}: played {} times", scenario.name, plays.len()));
         Ok(figures?.into_iter().reduce(Figures::and).expect("there is at least one seed"))
     };
-    Ok(Report { items: scenarios.par_iter().map(measure).collect::<Result<_>>()? })
+    Ok(Report { items: scenarios.par_iter().enumerate().map(measure).collect::<Result<_>>()? })
 }

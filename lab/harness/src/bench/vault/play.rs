@@ -19,6 +19,7 @@ use super::{
     clients::{ACCOUNT, Clients},
     committee::{Member, report},
     figures::Meter,
+    forecasts::Trial,
     miner::Miner,
     relayer::Relayer,
     scenarios::{TEN_MINUTES_MS, shares, spread},
@@ -194,6 +195,7 @@ impl<'a> World<'a> {
     }
 
     fn hand_over(&mut self, old: usize) -> Result<()> {
+        self.meter.trial = Trial::begin(&self.state, &self.miner);
         self.posted.push(self.members[old].hand_over_to(&self.members[old + 1], &self.state)?);
         self.step()?;
         self.hold_ceremony(old + 1)?;

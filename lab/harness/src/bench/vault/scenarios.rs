@@ -1,7 +1,8 @@
 //! The scenarios. Each starts with a funded vault at rest, and has a handover or several.
 
 use bitcoin::Amount;
-use rand::Rng;
+use rand::{Rng, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::market::{DAY_BLOCKS, Market};
@@ -12,6 +13,8 @@ pub(super) const TEN_MINUTES_MS: u64 = 600_000;
 const UNLIMITED_VBYTES: u64 = 8_000_000;
 /// The wallet that docs/operating.md recommends.
 pub(super) const SPONSOR_BTC: u64 = 7;
+/// The scenarios that each seed draws anew.
+pub(super) const DRAWN: &str = "drawn";
 /// A run starts in each of these blocks in turn, counted from activation: from before it to the final pass.
 const RUN_STARTS: [i64; 8] = [-6, -1, 0, 2, 5, 7, 10, 14];
 
@@ -108,6 +111,31 @@ impl Scenario {
         }
     }
 
+    /// Its seed draws a vault, a ledger, a load and a fee market that stays as it is from before the vote on.
+    pub(super) fn drawn(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let block_interval_ms = pick(rng, [SECOND_MS, 20 * SECOND_MS, TEN_MINUTES_MS, TEN_MINUTES_MS]);
+        let (block_vbytes, per_s) = (pick(rng, [250_000, 1_000_000]), 1e3 / block_interval_ms as f64);
+        let rates = pick(rng, [[1, 1], [5, 5], [40, 40], [30, 8], [2, 40], [10, 150]]);
+        let coin_count = (2_000.0 * 60_f64.powf(rng.r#gen())) as usize;
+        // Payouts take up to three fifths of a block. In a hundred blocks they take out a tenth of the vault at most.
+        let withdrawals = block_vbytes as f64 / 35.0 * pick(rng, [0.001, 0.02, 0.25, 0.6]);
+        let withdrawals = withdrawals.min(1_000.0 / per_s).min(coin_count as f64);
+        Self {
+            random_blocks: block_interval_ms == TEN_MINUTES_MS,
+            block_vbytes,
+            market: Market::Step { share: pick(rng, [0.0, 0.5, 1.0, 1.0]), rates },
+            coin_count,
+            coins: pick(rng, [Coins::Equal, Coins::HeavyTailed, Coins::HeavyTailed]),
+            withdrawal_rate: withdrawals * per_s,
+            median_withdrawal: (4_000.0 * coin_count as f64 / withdrawals).min(1e6),
+            deposit_rate: pick(rng, [0.0, 0.0, 5.0, 300.0]) * per_s,
+            blocks: 84,
+            handover_at: 24,
+            ..Self::ledgerline(&format!("{DRAWN}-{seed}"), block_interval_ms)
+        }
+    }
+
     /// The scenario itself, or a copy for each start of its run.
     pub(super) fn variants(&self) -> impl Iterator<Item = Self> {
         let runs = match self.run {
@@ -116,6 +144,10 @@ impl Scenario {
         };
         runs.into_iter().map(|run| Self { run, ..self.clone() })
     }
+}
+
+fn pick<T: Copy, const N: usize>(rng: &mut impl Rng, choices: [T; N]) -> T {
+    *choices.choose(rng).expect("there is a choice")
 }
 
 pub(super) fn all(run_blocks: u64) -> Vec<Scenario> {

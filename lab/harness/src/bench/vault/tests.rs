@@ -104,3 +104,19 @@ fn a_deposit_that_the_mempool_evicts_is_paid_again_and_mined_once() {
     assert_eq!(Vec::from_iter(miner.coins.values().map(|it| it.to_sat())), [50_000]);
     assert!(!miner.has_pending_coins());
 }
+
+#[test]
+fn a_forecast_is_within_a_quarter_of_what_is_then_played() {
+    let full = Scenario { block_vbytes: 50_000, market: Market::Flat { share: 1.0 }, ..small(20_000) };
+    let risen =
+        Scenario { market: Market::Step { share: 1.0, rates: [2, 40] }, handover_at: 24, ..small(1_000) };
+    for scenario in
+        [Scenario { withdrawal_rate: 20.0, coin_count: 12_000, ..full }, risen, Scenario::drawn(3)]
+    {
+        let figures = scenario.play(&[], 1).unwrap();
+        assert!(
+            figures.correct && figures.forecasts.len() == 1 && figures.forecast_error_percent <= 25,
+            "{figures:#?}"
+        );
+    }
+}
