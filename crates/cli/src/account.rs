@@ -277,7 +277,6 @@ fn amount() -> RangedU64ValueParser {
 }
 
 pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Args) -> Result<()> {
-    service::harden();
     let gateway = gateways.client();
     let trust = genesis.as_deref().map(Trust::load).transpose()?;
     let ours = trust.as_ref().map(|it| it.genesis.id);

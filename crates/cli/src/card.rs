@@ -81,7 +81,6 @@ enum Command {
 }
 
 pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
-    service::harden();
     match command {
         Command::Draft { name, endpoint, provider, custodian, key, out } => {
             let draft = Draft::new(&name, &endpoint, provider, &passphrase.unlock(&key)?, custodian)?;

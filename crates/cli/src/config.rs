@@ -52,7 +52,6 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
             out.map_or_else(|| to_stdout(&text), |out| files::create(&out, text.as_bytes(), Readers::Owner))
         }
         Command::Check { role, file, handover } => {
-            service::harden();
             let mut scratch = handover.scratch();
             let mut checks = block_on(config::check(role, &file, &mut scratch));
             if matches!(role, Role::Sponsor) {

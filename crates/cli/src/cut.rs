@@ -4,14 +4,14 @@ use std::io::{IsTerminal, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use federation::{Digest, Rules};
+use federation::Digest;
 use follower::Federation;
-use keys::{KeyFile, SignerKeys};
+use operator::config::Node;
 use operator::cut::{self, Draft, OwnSigner, Summary};
 use serde_json::json;
-use service::config::{load, resolve};
+use service::config::load;
 
-use crate::options::{NewReplicas, PassphraseFile};
+use crate::options::PassphraseFile;
 use crate::print::{Format, aligned, is_answered};
 
 const WAS_IT_RESTORED: &str = "Since your signer was last ready, has its data folder or its machine been restored from a backup \
@@ -56,22 +56,7 @@ enum Command {
         yes: bool,
     },
     /// Draft a cut from the members' stops and your signer's records.
-    New {
-        /// All the stops that you have, your own among them.
-        #[arg(required = true)]
-        stops: Vec<PathBuf>,
-        /// The configuration of your signer.
-        #[arg(long, value_name = "FILE", default_value = "signer.toml")]
-        config: PathBuf,
-        #[command(flatten)]
-        replicas: NewReplicas,
-        /// Upgrade to this version of the rules.
-        #[arg(long, value_name = "VERSION")]
-        rules: Option<u32>,
-        /// The draft to create.
-        #[arg(long, value_name = "FILE", default_value = "draft.cut")]
-        out: PathBuf,
-    },
+    New(Draft),
     /// Check a draft or a finished cut, and show it.
     Check {
         cut: PathBuf,
@@ -129,31 +114,22 @@ struct Start {
 impl Start {
     fn signer(&self, passphrase: &PassphraseFile) -> Result<Option<OwnSigner>> {
         let file = self.config.as_ref().filter(|file| load::<signer::Config>(file).is_ok());
-        file.map(|file| own_signer(file, passphrase)).transpose()
+        file.map(|file| OwnSigner::open(file, passphrase.path())).transpose()
     }
 
     /// A signer first has its [say](OwnSigner::fill) on this cut.
     fn federation(self, cut: &Path, passphrase: &PassphraseFile) -> Result<Federation> {
         match (self.signer(passphrase)?, self.config) {
             (Some(signer), _) => signer.fill(cut).map(|_| signer.federation),
-            (None, Some(file)) => operator::config::federation_with_snapshots_of(&file),
+            (None, Some(file)) => {
+                Node::load(&file).and_then(|node| Ok(node.lend_snapshots(node.federation()?, None)))
+            }
             (None, None) => Ok(Federation::load(&self.genesis)?),
         }
     }
 }
 
-fn own_signer(file: &Path, passphrase: &PassphraseFile) -> Result<OwnSigner> {
-    let config: signer::Config = load(file)?;
-    let configured = config.passphrase_file.map(|path| resolve(file, &path));
-    let keys =
-        SignerKeys::unlock(resolve(file, &config.key_file), passphrase.path().or(configured.as_deref()))?;
-    let (mut federation, data_dir) = (config.follower.load(file)?, resolve(file, &config.data_dir));
-    federation.borrow_snapshots(&data_dir, keys.identity.public().into());
-    Ok(OwnSigner { federation, data_dir, keys })
-}
-
 pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
-    service::harden();
     match command {
         Command::Stop { config, out, join, not_restored, yes } => {
             ensure!(
@@ -171,7 +147,7 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
             let question =
                 "Your signer will take no further block until the log is cut. Type `stop` to go on: ";
             ensure!(yes || is_answered(question, "stop")?, "nothing was stopped");
-            let signer = own_signer(&config, &passphrase)?;
+            let signer = OwnSigner::open(&config, passphrase.path())?;
             let stop = join.map_or_else(|| signer.stop(&out), |other| signer.stop_with(&other, &out))?;
             let text =
                 format!("Stopped at block {}. Send {} to the other operators.", stop.position, out.display());
@@ -180,9 +156,9 @@ pub fn run(Args { command, passphrase, format }: Args) -> Result<()> {
                 text,
             )
         }
-        Command::New { stops, config, replicas, rules, out } => {
-            let draft = Draft { stops, replicas: replicas.read()?, rules: rules.map(Rules) };
-            format.print(&draft.write(&own_signer(&config, &passphrase)?, &out)?)
+        Command::New(draft) => {
+            let signer = OwnSigner::open(&draft.config, passphrase.path())?;
+            format.print(&draft.write(&signer)?)
         }
         Command::Check { cut, start } => format.print(&match start.signer(&passphrase)? {
             Some(signer) => signer.check(&cut)?,

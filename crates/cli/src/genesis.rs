@@ -3,12 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use bitcoin::Network;
 use federation::Digest;
 use operator::card;
 use operator::founding::{Founding, Overview};
 
-use crate::options::setting;
 use crate::print::Format;
 
 #[derive(clap::Args)]
@@ -31,41 +29,8 @@ enum Command {
         operator::founding::defaults()
     ))]
     Assemble {
-        /// bitcoin, testnet4, signet, or regtest for the stand-in ledger.
-        #[arg(long)]
-        network: Network,
-        /// The members' cards.
-        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
-        members: Vec<PathBuf>,
-        /// The replicas' cards: at least four off regtest, and seven are recommended.
-        #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
-        replicas: Vec<PathBuf>,
-        /// The replicas nearest to the gateways. They are listed first, and across regions the first third leads the log.
-        #[arg(long, value_name = "NAME", value_delimiter = ',')]
-        leaders: Vec<String>,
-        /// Members needed to sign [default: the least above two thirds].
-        #[arg(long, value_name = "T")]
-        threshold: Option<u16>,
-        // Above the threshold, a key starts with a margin. It is off because n − `min_ready` + 1 members can then abort
-        // the ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a key with no margin
-        // (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
-        /// Members that must prove their share before the key activates [default: T].
-        #[arg(long, value_name = "N")]
-        min_ready: Option<u16>,
-        /// The speed of the slowest node's link, in Mbit/s each way. The log's budget follows from it.
-        #[arg(long, value_name = "N", default_value_t = operator::founding::USUAL_LINK_MBIT)]
-        link_mbit: u32,
-        #[arg(long, value_name = "N", help = format!(
-            "The most signers and gateways that will follow the log at once [default: {}]",
-            operator::founding::usual_readers()
-        ))]
-        readers: Option<usize>,
-        /// Set a parameter.
-        #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
-        settings: Vec<(String, String)>,
-        /// Opening balances, as `account,amount` lines. They are written to balances.bin beside the genesis file.
-        #[arg(long, value_name = "FILE")]
-        balances_file: Option<PathBuf>,
+        #[command(flatten)]
+        founding: Founding,
         /// The file to create.
         #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
         out: PathBuf,
@@ -88,44 +53,17 @@ enum Command {
 
 pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
     let genesis = match command {
-        Command::Assemble {
-            network,
-            members,
-            replicas,
-            leaders,
-            threshold,
-            min_ready,
-            link_mbit,
-            readers,
-            settings,
-            balances_file,
-            out,
-        } => Founding {
-            network,
-            members,
-            replicas,
-            leaders,
-            threshold,
-            min_ready,
-            link_mbit,
-            readers,
-            settings,
-            balances: balances_file,
-        }
-        .assemble(&out)?,
+        Command::Assemble { founding, out } => founding.assemble(&out)?,
         Command::Check { file, id, card } => {
             let (genesis, name) = (read(&file, id)?, file.display());
             if let Some(card) = card.as_deref().map(card::read).transpose()? {
-                ensure!(
-                    genesis.charter.committee.members.contains(&card),
-                    "{name} lacks this card of {}",
-                    card.name
-                );
+                let is_member = genesis.charter.committee.members.contains(&card);
+                ensure!(is_member, "{name} lacks this card of {}", card.name);
             }
             genesis
         }
     };
-    format.print(&Overview::of(&genesis))
+    format.print(&Overview(&genesis))
 }
 
 /// Fails unless the file has this id.

@@ -45,7 +45,6 @@ pub struct Args {
 }
 
 pub fn run(Args { genesis, id, ledger, newcomer, settings, name, passphrase, format }: Args) -> Result<()> {
-    service::harden();
     let (folder, agreed) = (Folder::open(name.as_deref())?, crate::genesis::read(&genesis, Some(id))?);
     if !newcomer {
         folder.check_founder(&agreed)?;
@@ -54,7 +53,7 @@ pub fn run(Args { genesis, id, ledger, newcomer, settings, name, passphrase, for
     SignerKeys::open(SIGNER_KEY, &secret)?;
     let roles = folder.configure(&genesis, &ledger, passphrase.path(), &settings)?;
 
-    let overview = Overview::of(&agreed);
+    let overview = Overview(&agreed);
     let (mut text, mut all, mut failure) = (overview.to_string(), json!({ "genesis": overview }), None);
     for role in &roles {
         // A check may hand its process over to an earlier release, which has no `join`.

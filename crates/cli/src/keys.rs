@@ -119,7 +119,6 @@ impl NewFile {
 }
 
 pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
-    service::harden();
     let keys = match command {
         Command::New { kind: Kind::Signer, file } => AnyKeys::Signer(file.create(passphrase.path())?),
         Command::New { kind: Kind::Custodian, file } => AnyKeys::Custodian(file.create(passphrase.path())?),

@@ -108,6 +108,7 @@ pub enum Command {
 impl Command {
     /// Runs this command, as one of the commands `C` that the program has.
     pub fn run<C: Subcommand>(self) -> anyhow::Result<()> {
+        service::harden();
         match self {
             Self::Bulletin(args) => node::run(args, node::bulletin),
             Self::Gateway(args) => node::run(args, node::gateway),

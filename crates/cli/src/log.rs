@@ -131,20 +131,15 @@ async fn export(
     if !growing {
         eprintln!("The log stands still, or too few replicas answer. Those that do not may have more of it.");
     }
-    if format.json {
-        let saved = json!({
-            "federation_id": id, "position": position, "confirmed_to": confirmed_to, "growing": growing, "out": out, "bytes": bytes
-        });
-        println!("{saved}");
-    } else {
-        println!("Saved positions 1 to {position} in {out} ({bytes} bytes).");
-        match confirmed_to {
-            Some(last) if last == position => println!("The members confirm all of them."),
-            Some(last) => println!("UNCONFIRMED: the members are not seen to have those after {last}."),
-            None => println!(
-                "UNCONFIRMED: `custody audit --log` tells how many of them the members have confirmed."
-            ),
+    let confirmed = match confirmed_to {
+        Some(last) if last == position => "The members confirm all of them.".into(),
+        Some(last) => format!("UNCONFIRMED: the members are not seen to have those after {last}."),
+        None => {
+            "UNCONFIRMED: `custody audit --log` tells how many of them the members have confirmed.".into()
         }
-    }
-    Ok(())
+    };
+    let saved = json!({
+        "federation_id": id, "position": position, "confirmed_to": confirmed_to, "growing": growing, "out": out, "bytes": bytes
+    });
+    format.print_as(&saved, format!("Saved positions 1 to {position} in {out} ({bytes} bytes).\n{confirmed}"))
 }

@@ -7,15 +7,15 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bitcoin::{Amount, OutPoint, Txid};
 use federation::governance::Action;
-use federation::{Digest, Height, Key, Rules};
+use federation::{Digest, Height, Key};
 use follower::Federation;
-use operator::card;
+use operator::card::read_each;
 use operator::checks::Checks;
 use operator::log::Log;
 use operator::motion::{self, Approval, Changes, Proposal, Review, Rotation, Standing};
 use serde_json::json;
 
-use crate::options::{Gateways, NewReplicas, PassphraseFile};
+use crate::options::{Gateways, PassphraseFile};
 use crate::print::{Format, aligned, is_answered};
 use crate::runtime::block_on;
 
@@ -54,7 +54,7 @@ pub(crate) struct Source {
 impl Source {
     pub(crate) fn load(&self) -> Result<Federation> {
         match &self.config {
-            Some(file) => operator::config::federation_of(file),
+            Some(file) => operator::config::Node::load(file)?.federation(),
             None => Ok(Federation::load(&self.genesis)?),
         }
     }
@@ -147,20 +147,9 @@ enum Command {
 #[derive(clap::Subcommand)]
 enum NewAction {
     /// Hand the coins to a new committee: today's, with these changes.
-    Rotate(NewCommittee),
+    Rotate(Rotation),
     /// End this volume of the log, and begin the next with these changes to its replicas, parameters or rules.
-    Amend {
-        #[command(flatten)]
-        replicas: NewReplicas,
-        /// Change a parameter. `custody status` lists them.
-        #[arg(long = "set", value_name = "NAME=VALUE", value_parser = crate::options::setting)]
-        settings: Vec<(String, String)>,
-        /// Upgrade to this version of the rules.
-        #[arg(long, value_name = "VERSION")]
-        rules: Option<u32>,
-        #[command(flatten, next_help_heading = "To rotate with the same vote")]
-        committee: Option<NewCommittee>,
-    },
+    Amend(Changes),
     /// End the running ceremony. The old committee carries on.
     Abort,
     /// End the halt after a deep reorganisation.
@@ -214,33 +203,6 @@ enum NewAction {
     },
 }
 
-#[derive(clap::Args)]
-struct NewCommittee {
-    /// The members that leave.
-    #[arg(long, value_name = "NAME", num_args = 1..)]
-    remove: Vec<String>,
-    /// The cards of the members that join.
-    #[arg(long, value_name = "FILE", num_args = 1..)]
-    add: Vec<PathBuf>,
-    /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
-    #[arg(long, value_name = "T")]
-    threshold: Option<u16>,
-    // Above the threshold, a key starts with a margin. It is off because n − `min_ready` + 1 members can then abort the
-    // ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a key with no margin
-    // (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
-    /// Members that must prove their share before the key activates [default: the threshold].
-    #[arg(long, value_name = "N")]
-    min_ready: Option<u16>,
-}
-
-impl NewCommittee {
-    fn read(self) -> Result<Rotation> {
-        let Self { remove, add, threshold, min_ready } = self;
-        let add = add.iter().map(|path| card::read(path)).collect::<Result<_>>()?;
-        Ok(Rotation { remove, add, threshold, min_ready })
-    }
-}
-
 fn held_deposit(text: &str) -> Result<(OutPoint, Option<Key>)> {
     Ok(match text.split_once('=') {
         Some((deposit, account)) => (deposit.parse()?, Some(client::words::payee(account)?)),
@@ -252,13 +214,8 @@ impl NewAction {
     async fn resolve(self, log: &Log) -> Result<Action> {
         let state = log.state();
         Ok(match self {
-            Self::Rotate(committee) => committee.read()?.action(state)?,
-            Self::Amend { replicas, settings, rules, committee } => {
-                let rotation = committee.map(NewCommittee::read).transpose()?;
-                Changes { replicas: replicas.read()?, settings, rules: rules.map(Rules), rotation }
-                    .action(log)
-                    .await?
-            }
+            Self::Rotate(rotation) => rotation.action(state)?,
+            Self::Amend(changes) => changes.action(log).await?,
             Self::Abort => Action::Abort,
             Self::Resume { height: Some(height), .. } => Action::Resume { height: Height(height) },
             Self::Resume { ledger, .. } => {
@@ -283,7 +240,6 @@ impl NewAction {
 
 pub fn run(Args { command, source, format }: Args) -> Result<()> {
     if let Command::Approve { motion, id, key, passphrase, out } = command {
-        service::harden();
         let proposal = Proposal::read(&motion, &operator::genesis::read(&source.genesis)?.id)?;
         confirm(&proposal, id)?;
         proposal.approve(&key.open(&passphrase)?)?.write(&out)?;
@@ -323,8 +279,7 @@ async fn run_online(command: Command, federation: Federation, format: Format) ->
             checks.verdict()
         }
         Command::Submit { approvals } => {
-            let votes =
-                approvals.iter().map(|path| Approval::read(path, &ours)).collect::<Result<Vec<_>>>()?;
+            let votes = read_each(&approvals, |path| Approval::read(path, &ours))?;
             let mut log = Log::open_at_present(federation).await?;
             let submitted = motion::submit(&mut log, &votes).await;
             format.print(&log.mark(log.mark_failure(submitted).await?).await)

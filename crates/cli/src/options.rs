@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use client::{Authorities, check_url};
 use federation::Key;
 use keys::KeyFile;
+pub use operator::config::setting;
 use operator::custodian::{Custodian, read_key};
-use operator::{card, motion::ReplicaChanges};
 
 #[derive(clap::Args)]
 pub(crate) struct Gateways {
@@ -59,27 +59,6 @@ impl PassphraseFile {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct NewReplicas {
-    /// The replicas that leave.
-    #[arg(long, value_name = "NAME", num_args = 1..)]
-    remove_replica: Vec<String>,
-    /// The cards of the replicas that join. For an amendment they must be running, since each is asked to sign it.
-    #[arg(long, value_name = "FILE", num_args = 1..)]
-    add_replica: Vec<PathBuf>,
-    /// The replicas to list first, so that they lead [default: today's order, and newcomers last].
-    #[arg(long, value_name = "NAME", num_args = 1..)]
-    leaders: Vec<String>,
-}
-
-impl NewReplicas {
-    pub(crate) fn read(self) -> anyhow::Result<ReplicaChanges> {
-        let add =
-            self.add_replica.iter().map(|path| card::read_replica(path)).collect::<anyhow::Result<_>>()?;
-        Ok(ReplicaChanges { remove: self.remove_replica, add, leaders: self.leaders })
-    }
-}
-
-#[derive(clap::Args)]
 pub(crate) struct CustodianKey {
     /// The custodian's key file.
     #[arg(long, value_name = "FILE", default_value = "custodian.key")]
@@ -101,9 +80,4 @@ impl CustodianKey {
     pub(crate) fn path(&self) -> PathBuf {
         self.external.map_or_else(|| self.key.clone(), |key| format!("custodian-{key}").into())
     }
-}
-
-/// Parses `NAME=VALUE`.
-pub fn setting(text: &str) -> Result<(String, String), &'static str> {
-    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
 }

@@ -4,9 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use client::api::AccountName;
-use keys::{KeyFile, SignerKeys};
-use operator::{log::Log, scratch::needs_another_release};
-use service::config::{load, resolve};
+use operator::{cut::OwnSigner, log::Log, scratch::needs_another_release};
 
 use crate::options::PassphraseFile;
 use crate::print::Format;
@@ -39,16 +37,9 @@ pub struct Args {
 
 /// An emergency leaves no time to make a bookmark or to pick a release, so this finds its own way as a node does.
 pub fn run(Args { config: file, accounts, withdraw, handover, passphrase, format }: Args) -> Result<()> {
-    service::harden();
-    let config: signer::Config = load(&file)?;
-    let configured = config.passphrase_file.map(|path| resolve(&file, &path));
-    let keys =
-        SignerKeys::unlock(resolve(&file, &config.key_file), passphrase.path().or(configured.as_deref()))?;
-    let mut federation = config.follower.load(&file)?;
+    let OwnSigner { mut federation, keys, .. } = OwnSigner::open(&file, passphrase.path())?;
     let mut scratch = handover.scratch();
-    for data_dir in scratch.path().into_iter().chain([&*resolve(&file, &config.data_dir)]) {
-        federation.borrow_snapshots(data_dir, keys.identity.public().into());
-    }
+    scratch.path().inspect(|folder| federation.borrow_snapshots(folder, keys.identity.public().into()));
     let outcome = block_on(async {
         let mut log = Log::start(federation).await?;
         let accounts = Vec::from_iter(accounts.iter().map(|name| name.0));

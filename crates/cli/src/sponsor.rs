@@ -82,7 +82,6 @@ pub fn run(Args { command, config, format }: Args) -> Result<()> {
         config.clone().unwrap_or_else(|| missing().exit())
     };
     let Some(command) = command else { return node::run(node::Args { config: config() }, serve) };
-    service::harden();
     let runtime = Runtime::new()?;
     let _inside = runtime.enter();
     let progress = |height| eprintln!("read the ledger up to block {height}");

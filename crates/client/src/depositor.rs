@@ -149,16 +149,9 @@ impl Order {
 }
 
 /// A saved request that must not be sent again, since it allows a higher price than the order does.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("The saved request is signed with a higher `--max-fee` or `--priority-fee`, so it is not sent again")]
 pub struct Withheld(SignedRequest);
-
-impl std::error::Error for Withheld {}
-
-impl fmt::Display for Withheld {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("The saved request is signed with a higher `--max-fee` or `--priority-fee`, so it is not sent again")
-    }
-}
 
 impl Withheld {
     /// What has become of it, with the same trust as [`send`]. No gateway gets to see the request.

@@ -1,7 +1,7 @@
 //! Cards. A member's is signed in two places, because its custodian key never visits the signer's machine.
 
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::secp256k1::schnorr::Signature;
@@ -83,6 +83,11 @@ pub fn read(path: &Path) -> Result<Card> {
     let card: Card = files::read(path, "a signed member's card")?;
     card.check().with_context(|| path.display().to_string())?;
     Ok(card)
+}
+
+/// Reads some files of one kind.
+pub fn read_each<T>(paths: &[PathBuf], read: impl Fn(&Path) -> Result<T>) -> Result<Vec<T>> {
+    paths.iter().map(|path| read(path)).collect()
 }
 
 /// Writes a member's card to a new file.

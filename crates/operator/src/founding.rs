@@ -8,11 +8,13 @@ use bitcoin::Network;
 use client::words::{payee, sat};
 use federation::genesis::{BalancesFile, Charter, Replica};
 use federation::volume::MIN_REPLICAS;
-use federation::{Amount, Committee, Digest, Genesis, Key, Params, Rules};
-use serde::Serialize;
+use federation::{Amount, Committee, Genesis, Params};
+use serde::{Serialize, Serializer};
+use serde_json::json;
 use service::files::{self, Readers};
 
-use crate::card::{self, Summary};
+use crate::card::{self, Summary, read_each};
+use crate::config::setting;
 use crate::defaults::{self, Listed};
 use crate::links::{Links, least_phase_ms};
 use crate::table;
@@ -34,47 +36,58 @@ const REAL_POOL_COINS: u64 = 5_000;
 const REAL_RESERVE_FLOOR: Amount = Amount::from_int_btc(2);
 
 /// The slowest link's speed in Mbit/s, unless the founders know better.
-pub const USUAL_LINK_MBIT: u32 = 100;
+const USUAL_LINK_MBIT: u32 = 100;
 /// The log's budget leaves room for the committee to grow to this size, and for this many gateways and spares.
 const PLANNED_MEMBERS: usize = 64;
 const PLANNED_OTHER_READERS: usize = 4;
 
 /// What the founders have agreed on.
+#[derive(clap::Args)]
 pub struct Founding {
-    /// The ledger's network.
-    pub network: Network,
-    /// The members' cards, in any order.
-    pub members: Vec<PathBuf>,
-    /// The replicas' cards, in any order.
-    pub replicas: Vec<PathBuf>,
-    /// The names of those to list first, in any order.
-    pub leaders: Vec<String>,
-    /// The threshold, if not the usual one.
-    pub threshold: Option<u16>,
-    /// `min_ready`, if not the usual one.
-    pub min_ready: Option<u16>,
-    /// The speed of the slowest node's link, in Mbit/s.
-    pub link_mbit: u32,
-    /// How many signers and gateways will follow the log, if not the usual number.
-    pub readers: Option<usize>,
-    /// Parameters that differ from their defaults.
-    pub settings: Vec<(String, String)>,
-    /// A file of `account,amount` lines.
-    pub balances: Option<PathBuf>,
+    /// bitcoin, testnet4, signet, or regtest for the stand-in ledger.
+    #[arg(long)]
+    network: Network,
+    /// The members' cards.
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    members: Vec<PathBuf>,
+    /// The replicas' cards: at least four off regtest, and seven are recommended.
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    replicas: Vec<PathBuf>,
+    /// The replicas nearest to the gateways. They are listed first, and across regions the first third leads the log.
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    leaders: Vec<String>,
+    /// Members needed to sign [default: the least above two thirds].
+    #[arg(long, value_name = "T")]
+    threshold: Option<u16>,
+    // Above the threshold, a key starts with a margin. It is off because n − `min_ready` + 1 members can then abort
+    // the ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a key with no margin
+    // (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
+    /// Members that must prove their share before the key activates [default: T].
+    #[arg(long, value_name = "N")]
+    min_ready: Option<u16>,
+    /// The speed of the slowest node's link, in Mbit/s each way. The log's budget follows from it.
+    #[arg(long, value_name = "N", default_value_t = USUAL_LINK_MBIT)]
+    link_mbit: u32,
+    /// The most signers and gateways that will follow the log at once [default: 4 more than the members, and at least 68]
+    #[arg(long, value_name = "N")]
+    readers: Option<usize>,
+    /// Set a parameter.
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = setting)]
+    settings: Vec<(String, String)>,
+    /// Opening balances, as `account,amount` lines. They are written to balances.bin beside the genesis file.
+    #[arg(long, value_name = "FILE")]
+    balances_file: Option<PathBuf>,
 }
 
 impl Founding {
     /// Writes the genesis file, and beside it the opening balances if there are any.
     pub fn assemble(&self, out: &Path) -> Result<Genesis> {
-        let mut members = self.members.iter().map(|path| card::read(path)).collect::<Result<Vec<_>>>()?;
+        let mut members = read_each(&self.members, card::read)?;
         members.sort_by(|a, b| a.name.cmp(&b.name));
-        let mut replicas =
-            self.replicas.iter().map(|path| card::read_replica(path)).collect::<Result<Vec<_>>>()?;
+        let mut replicas = read_each(&self.replicas, card::read_replica)?;
         replicas.sort_by(|a, b| a.name.cmp(&b.name));
         put_first(&mut replicas, &self.leaders)?;
-        let encode =
-            |path| Ok::<_, anyhow::Error>(BalancesFile::encode("balances.bin", read_balances(path)?)?);
-        let balances = self.balances.as_deref().map(encode).transpose()?;
+        let balances = self.balances_file.as_deref().map(read_balances).transpose()?;
 
         let text = Charter {
             rules: federation::RULES,
@@ -172,14 +185,6 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
     Ok(())
 }
 
-/// The help's words for the default number of readers.
-pub fn usual_readers() -> String {
-    format!(
-        "{PLANNED_OTHER_READERS} more than the members, and at least {}",
-        PLANNED_MEMBERS + PLANNED_OTHER_READERS
-    )
-}
-
 /// Every parameter with its default, one a line.
 pub fn defaults() -> String {
     let links = plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS);
@@ -203,7 +208,7 @@ pub fn defaults() -> String {
     list(Network::Regtest).into_iter().zip(list(Network::Bitcoin)).map(line).collect()
 }
 
-fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
+fn read_balances(path: &Path) -> Result<(BalancesFile, Vec<u8>)> {
     let parse = |[account, amount]: [&str; 2]| Ok((payee(account)?, table::amount(amount)?));
     let balances = table::read(path, ["account", "amount"], parse)?;
     ensure!(
@@ -211,57 +216,39 @@ fn read_balances(path: &Path) -> Result<Vec<(Key, Amount)>> {
         "{} lists no account: leave --balances-file out to start with none",
         path.display()
     );
-    Ok(balances)
+    Ok(BalancesFile::encode("balances.bin", balances)?)
 }
 
 /// A genesis file, for its founders to read through.
-#[derive(Serialize)]
-pub struct Overview {
-    federation_id: Digest,
-    rules: Rules,
-    network: Network,
-    threshold: u16,
-    min_ready: u16,
-    members: Vec<Summary>,
-    replicas: Vec<Replica>,
-    balances: Option<BalancesFile>,
-    params: Params,
-}
+pub struct Overview<'a>(pub &'a Genesis);
 
-impl Overview {
-    /// The overview of a genesis file.
-    pub fn of(genesis: &Genesis) -> Self {
-        let Charter { rules, network, params, balances, replicas, committee } = genesis.charter.clone();
-        let (members, Committee { threshold, min_ready, .. }) =
-            (committee.members.iter().map(Summary::of).collect(), committee);
-        Self {
-            federation_id: genesis.id,
-            rules,
-            network,
-            threshold,
-            min_ready,
-            members,
-            replicas,
-            balances,
-            params,
-        }
+impl Serialize for Overview<'_> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Charter { rules, network, params, balances, replicas, committee } = &self.0.charter;
+        let all = json!({
+            "federation_id": self.0.id, "rules": rules, "network": network, "threshold": committee.threshold,
+            "min_ready": committee.min_ready, "members": Vec::from_iter(committee.members.iter().map(Summary::of)),
+            "replicas": replicas, "balances": balances, "params": params,
+        });
+        all.serialize(to)
     }
 }
 
-impl fmt::Display for Overview {
+impl fmt::Display for Overview<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "Members: {} of {} must sign", self.threshold, self.members.len())?;
-        self.members.iter().try_for_each(|member| writeln!(f, "  {member}"))?;
-        writeln!(f, "Replicas: {} of {} may fail", (self.replicas.len() - 1) / 3, self.replicas.len())?;
-        self.replicas.iter().try_for_each(|replica| writeln!(f, "  {}", card::replica_line(replica)))?;
-        writeln!(f, "Parameters, on {} and under version {} of the rules", self.network, self.rules)?;
-        for (name, value) in toml::Table::try_from(&self.params).map_err(|_| fmt::Error)? {
+        let Charter { rules, network, params, balances, replicas, committee } = &self.0.charter;
+        writeln!(f, "Members: {} of {} must sign", committee.threshold, committee.members.len())?;
+        committee.members.iter().try_for_each(|card| writeln!(f, "  {}", Summary::of(card)))?;
+        writeln!(f, "Replicas: {} of {} may fail", (replicas.len() - 1) / 3, replicas.len())?;
+        replicas.iter().try_for_each(|replica| writeln!(f, "  {}", card::replica_line(replica)))?;
+        writeln!(f, "Parameters, on {network} and under version {rules} of the rules")?;
+        for (name, value) in toml::Table::try_from(params).map_err(|_| fmt::Error)? {
             writeln!(f, "  {name}\t{value}")?;
         }
-        if let Some(BalancesFile { accounts, total, .. }) = &self.balances {
+        if let Some(BalancesFile { accounts, total, .. }) = balances {
             writeln!(f, "Opening balances: {} in {accounts} accounts", sat(total.to_sat()))?;
         }
-        writeln!(f, "Federation id: {}", self.federation_id)
+        writeln!(f, "Federation id: {}", self.0.id)
     }
 }
 

@@ -53,19 +53,13 @@ pub struct Log {
 impl Log {
     /// Reads all of the log that was final when this was called. That takes `n − f` replicas within reach.
     pub async fn open_at_present(federation: Federation) -> Result<Self> {
-        let mut log = Self::open(federation).await?;
+        let mut log = Self::start(federation).await?;
+        log.catch_up().await?;
         log.read_to_present(&mut Vec::new()).await?;
         Ok(log)
     }
 
-    /// Reads the log as far as `f + 1` replicas have it, which may be a few blocks short of the present.
-    pub async fn open(federation: Federation) -> Result<Self> {
-        let mut log = Self::start(federation).await?;
-        log.catch_up().await?;
-        Ok(log)
-    }
-
-    /// The same, for a command that hands over. If it meets the next rules, it leaves their release a state to start from.
+    /// Reads the log as far as `f + 1` replicas have it, for a command that hands over. If it meets the next rules, it leaves their release a state to start from.
     pub(crate) async fn open_or_hand_on(federation: Federation, scratch: &mut Scratch) -> Result<Self> {
         let mut log = Self::start(federation).await?;
         let outcome = log.catch_up().await;

@@ -49,16 +49,6 @@ pub fn answer(federation: &Federation, input: &[u8]) -> Result<String> {
     state.volume().rules.check()?;
     ensure!(state.recount(), "the converted books differ from a recount of accounts and coins");
     ensure!(!state.is_halted(), "the federation is halted; vote to resume first");
-    let lost = state.vault().lost_with_deposits();
-    let flights = state.vault().flights().map(|flight| &flight.planned);
-    for planned in flights.filter(|planned| planned.hook().is_none()) {
-        let txid = planned.txid;
-        ensure!(
-            !lost.contains(&txid),
-            "{txid} is stranded by a lost deposit, and would hold its key up for good"
-        );
-        eprintln!("{txid} is in flight without a hook, so no sponsor could raise its fee");
-    }
     Ok(books(&state))
 }
 

@@ -12,10 +12,10 @@ use service::files::{self, Readers};
 
 use crate::card::{self, Draft, Summary};
 use crate::config::{self, Role};
-use crate::custodian::Custodian;
+use crate::custodian::{Custodian, read_key};
 
 /// The port in a signer's template.
-pub const USUAL_PORT: u16 = 7100;
+const USUAL_PORT: u16 = 7100;
 /// The signer's key file.
 pub const SIGNER_KEY: &str = "signer.key";
 const REPLICA_KEY: &str = "replica.key";
@@ -42,26 +42,38 @@ fn ports(first: u16) -> Result<[u16; 7]> {
 }
 
 /// Who an operator is, and what it runs beside a signer and a gateway.
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("voter").required(true))]
 pub struct Operator {
-    /// The name on its cards.
+    /// What the others will call you.
+    #[arg(long)]
     pub name: String,
-    /// Where the others reach it.
-    pub host: String,
-    /// Who hosts that machine.
-    pub provider: Option<Provider>,
-    /// Its signer's port, from which the others follow.
-    pub port: u16,
-    /// Its custodian's key.
-    pub custodian: Key,
-    /// Whether it runs a replica.
-    pub replica: bool,
-    /// Whether it runs a sponsor.
-    pub sponsor: bool,
+    /// The DNS name or IP address at which they reach this machine.
+    #[arg(long)]
+    host: String,
+    /// Who hosts this machine. Use the name that other operators there use.
+    #[arg(long, value_name = "NAME")]
+    provider: Option<Provider>,
+    /// The signer's port. With any but the default, this machine's nodes also take the next six.
+    #[arg(long, default_value_t = USUAL_PORT)]
+    port: u16,
+    /// The custodian's public key, as `custody keys new custodian` printed it on the cold machine.
+    #[arg(long, value_name = "KEY", group = "voter", value_parser = read_key)]
+    custodian: Option<Key>,
+    /// In its place: the public key or xpub of a device that signs Bitcoin messages. It signs the card now.
+    #[arg(long, value_name = "KEY", group = "voter", value_parser = read_key)]
+    external: Option<Key>,
+    /// Also run a replica of the log here. Seven operators should.
+    #[arg(long)]
+    replica: bool,
+    /// Also run a sponsor here. Two operators should.
+    #[arg(long)]
+    sponsor: bool,
 }
 
 impl Operator {
-    /// Makes the keys, the draft and the replica's card. All keys have one passphrase.
-    pub fn init(&self, passphrase_file: Option<&Path>, work: WorkFactor) -> Result<Draft> {
+    /// Makes the keys, the draft and the replica's card, and has a device sign the draft. All keys have one passphrase.
+    pub fn init(&self, passphrase_file: Option<&Path>, work: WorkFactor) -> Result<Summary> {
         let (name, [signer, _, peer, client, ..]) = (&self.name, ports(self.port)?);
         let host = self.checked_host()?;
         let [endpoint, peer, client] = [signer, peer, client].map(|port| format!("{host}:{port}"));
@@ -82,9 +94,11 @@ impl Operator {
             keys::AnyKeys::open(file.as_ref(), &passphrase)?;
         }
         let keys: SignerKeys = open_or_create(SIGNER_KEY, &passphrase, work)?;
-        let draft = Draft::new(name, &endpoint, self.provider.clone(), &keys, self.custodian)?;
-        is_there(&card_file, &draft.summary(), |file| Ok(Summary::of(&card::read(file)?)))?;
-        if !is_there(&draft_file, &draft.summary(), |file| Ok(Draft::read(file)?.summary()))? {
+        let custodian = self.custodian.or(self.external).expect("one of them is required");
+        let draft = Draft::new(name, &endpoint, self.provider.clone(), &keys, custodian)?;
+        let summary = draft.summary();
+        let is_signed = is_there(&card_file, &summary, |file| Ok(Summary::of(&card::read(file)?)))?;
+        if !is_there(&draft_file, &summary, |file| Ok(Draft::read(file)?.summary()))? {
             draft.write(&draft_file)?;
         }
         if self.replica || Path::new(REPLICA_KEY).exists() {
@@ -97,17 +111,10 @@ impl Operator {
         if self.sponsor {
             open_or_create::<SponsorKey>(SPONSOR_KEY, &passphrase, work)?;
         }
-        Ok(draft)
-    }
-
-    /// Has the custodian's device sign the draft, unless the card is there already.
-    pub fn sign_on_a_device(&self, draft: Draft) -> Result<()> {
-        let file = file_of(&self.name, "card");
-        if file.exists() {
-            Ok(())
-        } else {
-            card::write(&file, &draft.sign(&Custodian::External(self.custodian))?)
+        if self.external.is_some() && !is_signed {
+            card::write(&card_file, &draft.sign(&Custodian::External(custodian))?)?;
         }
+        Ok(summary)
     }
 
     fn checked_host(&self) -> Result<String> {

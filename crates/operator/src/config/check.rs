@@ -1,23 +1,21 @@
 //! Tries what a node will need. It changes nothing, and may run beside the node.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bulletin::Sighting;
+use bitcoin::Address;
+use bulletin::{Cluster, Sighting};
 use client::words::names;
 use federation::{Committee, Height, Key, Position, Term};
 use follower::Federation;
 use futures::future::join_all;
-use keys::{KeyFile, ReplicaKey, SignerKeys, SponsorKey};
-use service::{
-    DataDir,
-    config::{load, resolve},
-};
+use keys::{ReplicaKey, SignerKeys, SponsorKey};
+use service::DataDir;
 use tokio::time::timeout;
 
-use super::{ledger, role::Role};
+use super::{Node, ledger, role::Role};
 use crate::card::replica_public_key;
 use crate::checks::Checks;
 use crate::log::Log;
@@ -29,94 +27,57 @@ const LOOK_FOR_SUCCESSORS: Duration = Duration::from_secs(5);
 /// Fails at once if the file or its genesis file cannot be read, or if another release must go on. Otherwise it lists
 /// what it found. It starts where the node would, so it needs no bookmark that the node does not need.
 pub async fn check(role: Role, file: &Path, scratch: &mut Scratch) -> Result<Checks> {
-    let mut checker = Checker { file, scratch, checks: Checks::new() };
-    match role {
-        Role::Signer => {
-            let config: signer::Config = load(file)?;
-            let mut federation = checker.load(&config.follower)?;
-            let keys: Result<SignerKeys> = checker.unlock(&config.key_file, &config.passphrase_file);
-            if let Ok(keys) = &keys {
-                federation.borrow_snapshots(&resolve(file, &config.data_dir), keys.identity.public().into());
-            }
-            checker.genesis(&federation, &config.data_dir)?;
-            let keys = keys.map_err(|error| checker.checks.require("key_file", Err(error)));
-            let ports = [("listen", config.listen), ("metrics", config.metrics)];
-            checker.folder_and_ports(&config.data_dir, &federation, &ports);
-            let oldest = checker.ledger(&config.ledger, &federation, ledger::SIGNERS_METHODS).await;
-            let is_log_up = checker.bulletin(&federation).await?;
-            if let Ok(keys) = keys {
-                let settled = checker.signer_keys(&keys, &federation, is_log_up).await?;
-                checker.pruning(oldest, settled, federation.genesis.charter.params.start_height);
-            }
-        }
-        Role::Bulletin => {
-            let config: replica::Config = load(file)?;
-            let mut federation = checker.load(&config.follower)?;
-            federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
-            checker.genesis(&federation, &config.data_dir)?;
-            let key = checker.unlock(&config.key_file, &config.passphrase_file);
-            let key = key.map_err(|error| checker.checks.require("key_file", Err(error)));
-            let ports = [
-                ("peer_listen", config.peer_listen),
-                ("client_listen", config.client_listen),
-                ("metrics", config.metrics),
-            ];
-            checker.folder_and_ports(&config.data_dir, &federation, &ports);
-            let is_log_up = checker.bulletin(&federation).await?;
-            if let Ok(key) = key {
-                checker.checks.advise("key_file", whose_replica_key(&key, &federation, is_log_up));
-            }
-        }
-        Role::Gateway => {
-            let config: gateway::Config = load(file)?;
-            let mut federation = checker.load(&config.follower)?;
-            federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
-            checker.genesis(&federation, &config.data_dir)?;
-            checker.folder_and_ports(&config.data_dir, &federation, &[("listen", config.listen)]);
-            checker.bulletin(&federation).await?;
-        }
-        Role::Sponsor => {
-            let config: sponsor::process::Config = load(file)?;
-            let mut federation = checker.load(&config.follower)?;
-            federation.borrow_unsigned_snapshots(&resolve(file, &config.data_dir));
-            checker.genesis(&federation, &config.data_dir)?;
-            let key: Result<SponsorKey> = checker.unlock(&config.key_file, &config.passphrase_file);
-            let address = key.and_then(|key| {
-                let (key, network) = (sponsor::HotKey::new(&key.0), federation.genesis.charter.network);
-                Ok(format!("the wallet {}", bitcoin::Address::from_script(key.script(), network)?))
-            });
-            checker.checks.require("key_file", address);
-            checker.folder_and_ports(&config.data_dir, &federation, &[("metrics", config.metrics)]);
-            let oldest = checker.ledger(&config.ledger, &federation, ledger::SPONSORS_METHODS).await;
-            let first = config.first_block.map(|height| Height(height.into()));
-            checker.pruning(oldest, None, first.unwrap_or(federation.genesis.charter.params.start_height));
-            checker.bulletin(&federation).await?;
-        }
+    let ports = role.ports(file)?;
+    let (node, mut checker) = (Node::load(file)?, Checker { scratch, checks: Checks::new() });
+    let mut federation = node.federation().context("follower.genesis")?;
+    checker.scratch.path().inspect(|folder| federation.borrow_unsigned_snapshots(folder));
+    let signer = (role == Role::Signer).then(|| node.unlock::<SignerKeys>(None)).transpose();
+    if let Ok(signer) = &signer {
+        federation = node.lend_snapshots(federation, signer.as_ref());
+    }
+    let (federation, charter) = (&federation, &federation.genesis.charter);
+    checker.genesis(federation, &node.data_dir())?;
+    let signer = checker.key(signer);
+    let replica = checker.key((role == Role::Bulletin).then(|| node.unlock::<ReplicaKey>(None)).transpose());
+    if role == Role::Sponsor {
+        let address = node.unlock(None).and_then(|key: SponsorKey| {
+            let address = Address::from_script(sponsor::HotKey::new(&key.0).script(), charter.network)?;
+            Ok(format!("the wallet {address}"))
+        });
+        checker.checks.require("key_file", address);
+    }
+    checker.folder_and_ports(&node.data_dir(), federation, &ports);
+    let oldest = Height(ledger::check(&mut checker.checks, &node.ledger, charter, role).await.into());
+    let first = node.first_block.filter(|_| role == Role::Sponsor);
+    let first = first.map_or(charter.params.start_height, |height| Height(height.into()));
+    if role == Role::Sponsor {
+        checker.pruning(oldest, None, first);
+    }
+    let is_log_up = checker.bulletin(federation).await?;
+    if let Some(keys) = signer {
+        let settled = checker.signer_keys(&keys, federation, is_log_up).await?;
+        checker.pruning(oldest, settled, first);
+    }
+    if let Some(key) = replica {
+        checker.checks.advise("key_file", whose_replica_key(&key, federation, is_log_up));
     }
     Ok(checker.checks)
 }
 
 struct Checker<'a> {
-    file: &'a Path,
     scratch: &'a mut Scratch,
     checks: Checks,
 }
 
 impl Checker<'_> {
-    fn load(&self, config: &follower::Config) -> Result<Federation> {
-        let mut federation = config.load(self.file).context("follower.genesis")?;
-        self.scratch.path().inspect(|folder| federation.borrow_unsigned_snapshots(folder));
-        Ok(federation)
-    }
-
     fn genesis(&mut self, federation: &Federation, data_dir: &Path) -> Result<()> {
         let opened = federation.opening_state().and_then(|state| federation.learn_from_bookmark(&state));
         let opened = opened.map(|()| format!("federation {}", federation.genesis.id));
         let is_open = opened.is_ok();
         self.checks.require("follower.genesis", under_these_rules(opened.map_err(Into::into))?);
         if is_open {
-            let cuts = follower::cut::check_installed(federation, &resolve(self.file, data_dir));
-            match under_these_rules(cuts.map_err(Into::into))? {
+            match under_these_rules(follower::cut::check_installed(federation, data_dir).map_err(Into::into))?
+            {
                 Ok(Term(0)) => {}
                 cuts => self.checks.require("cuts", cuts.map(|last| format!("the files up to cut-{last}"))),
             }
@@ -124,18 +85,16 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn unlock<K: KeyFile>(&self, key_file: &Path, passphrase_file: &Option<PathBuf>) -> Result<K> {
-        let passphrase_file = passphrase_file.as_ref().map(|path| resolve(self.file, path));
-        Ok(K::unlock(resolve(self.file, key_file), passphrase_file.as_deref())?)
+    fn key<K>(&mut self, unlocked: Result<Option<K>>) -> Option<K> {
+        unlocked.map_err(|error| self.checks.require("key_file", Err(error))).ok()?
     }
 
     fn folder_and_ports(&mut self, folder: &Path, federation: &Federation, ports: &[(&str, SocketAddr)]) {
-        let folder = resolve(self.file, folder);
-        let ours = if folder.exists() { federation.check_folder(&folder) } else { Ok(()) };
+        let ours = if folder.exists() { federation.check_folder(folder) } else { Ok(()) };
         let found = if folder.exists() { "" } else { ", which will be created" };
         self.checks
             .require("data_dir", ours.map(|()| format!("{}{found}", folder.display())).map_err(Into::into));
-        if DataDir::is_locked(&folder) {
+        if DataDir::is_locked(folder) {
             let running =
                 anyhow!("a node is running on it, so its ports were not tried; a second one will not start");
             return self.checks.advise("data_dir", Err(running));
@@ -145,11 +104,6 @@ impl Checker<'_> {
         for ((field, address), listener) in ports.iter().zip(listeners) {
             self.checks.require(field, listener.map(|_| format!("{address} is free")).map_err(Into::into));
         }
-    }
-
-    /// Gives the height of the ledger node's oldest block.
-    async fn ledger(&mut self, url: &str, federation: &Federation, methods: &[&str]) -> Height {
-        Height(ledger::check(&mut self.checks, url, &federation.genesis.charter, methods).await.into())
     }
 
     /// The node needs the blocks from `needed` on. Where that is not known, it may need them from `first` on.
@@ -169,7 +123,7 @@ impl Checker<'_> {
     /// Replicas that are down are no fault of this node, and at founding they all are. Says whether the log can be read, and
     /// if so, `federation` now knows today's volume.
     async fn bulletin(&mut self, federation: &Federation) -> Result<bool> {
-        let (known, mut down) = (federation.volume().number, out_of_reach(federation).await);
+        let (known, mut down) = (federation.volume().number, out_of_reach(&federation.cluster()).await);
         let position = match federation.check_replicas().await {
             Ok(()) => self.find_the_log(federation, down.len()).await?,
             Err(foreign) => {
@@ -178,7 +132,7 @@ impl Checker<'_> {
             }
         };
         if federation.volume().number != known {
-            down = out_of_reach(federation).await;
+            down = out_of_reach(&federation.cluster()).await;
         }
         for advice in federation.outdated_addresses() {
             self.checks.advise("follower.replicas", Err(anyhow!(advice)));
@@ -292,9 +246,8 @@ fn whose_signer_keys<'a>(
     Ok(whose)
 }
 
-/// The names of the newest known volume's replicas that do not answer as this federation's.
-async fn out_of_reach(federation: &Federation) -> Vec<String> {
-    let cluster = federation.cluster();
+/// The names of the replicas that do not answer as this federation's.
+pub(crate) async fn out_of_reach(cluster: &Cluster) -> Vec<String> {
     let sightings = join_all(cluster.replicas.iter().map(|replica| cluster.sight(replica))).await;
     let missing = cluster.replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting != Sighting::Ours);
     missing.map(|(replica, _)| replica.name.clone()).collect()

@@ -8,27 +8,27 @@ use chain::{BlockchainInfo, Client, Error, code};
 use federation::{FeeRate, genesis::Charter};
 use serde_json::{Value, json};
 
+use super::Role;
 use crate::checks::Checks;
 
 const READS: [&str; 5] = ["getblockhash", "getblock", "gettxout", "getmempoolentry", "estimatesmartfee"];
-pub(super) const SIGNERS_METHODS: &[&str] = &["sendrawtransaction", "getmempoolinfo", "waitfornewblock"];
-pub(super) const SPONSORS_METHODS: &[&str] = &["sendrawtransaction", "submitpackage"];
 /// A header comes a moment before its block.
 const MOST_BLOCKS_BEHIND: u32 = 2;
 
-/// Lists all that is wrong with the node, for a role that also calls `methods`. Gives the height of its oldest block.
-pub(super) async fn check(checks: &mut Checks, url: &str, charter: &Charter, methods: &[&str]) -> u32 {
+/// Lists all that is wrong with the node, if this role has one. Gives the height of its oldest block.
+pub(super) async fn check(checks: &mut Checks, url: &str, charter: &Charter, role: Role) -> u32 {
+    let methods: &[&str] = match role {
+        Role::Signer => &["sendrawtransaction", "getmempoolinfo", "waitfornewblock"],
+        Role::Sponsor => &["sendrawtransaction", "submitpackage"],
+        Role::Bulletin | Role::Gateway => return 0,
+    };
     let connect = async {
         let node = Client::new(url)?;
         let info = node.get_blockchain_info().await?;
         anyhow::Ok((node, info))
     };
-    let (node, info) = match connect.await {
-        Ok(connected) => connected,
-        Err(error) => {
-            checks.require("ledger", Err(error));
-            return 0;
-        }
+    let Ok((node, info)) = connect.await.map_err(|error| checks.require("ledger", Err(error))) else {
+        return 0;
     };
     checks.require("ledger", follows_the_chain(&info, charter));
     let mut faults = vec![allows(&node, &info, methods).await];

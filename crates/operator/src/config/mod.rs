@@ -4,14 +4,22 @@ mod check;
 mod ledger;
 mod role;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow};
 use follower::Federation;
+use keys::{KeyFile, SignerKeys};
 use serde::Deserialize;
+use service::config::resolve;
 use toml_edit::{DocumentMut, Item, Value};
 
+pub(crate) use self::check::out_of_reach;
 pub use self::{check::check, role::Role};
+
+/// Parses `NAME=VALUE`.
+pub fn setting(text: &str) -> Result<(String, String), &'static str> {
+    text.split_once('=').map(|(name, value)| (name.into(), value.into())).ok_or("expected NAME=VALUE")
+}
 
 /// A commented configuration, with these fields set.
 pub fn generate(role: Role, settings: &[(String, String)]) -> Result<String> {
@@ -39,24 +47,51 @@ fn set(text: &str, field: &str, value: &str) -> Option<String> {
     Some(document.to_string())
 }
 
-/// The federation that a node's configuration names, with its addresses and its sources of snapshots.
-pub fn federation_of(file: &Path) -> Result<Federation> {
-    #[derive(Deserialize)]
-    struct AnyNode {
-        follower: follower::Config,
-    }
-    Ok(service::config::load::<AnyNode>(file)?.follower.load(file)?)
+/// What the configurations of several roles have in common.
+#[derive(Deserialize)]
+pub struct Node {
+    #[serde(skip)]
+    file: PathBuf,
+    #[serde(default)]
+    key_file: PathBuf,
+    passphrase_file: Option<PathBuf>,
+    #[serde(default)]
+    data_dir: PathBuf,
+    #[serde(default)]
+    ledger: String,
+    first_block: Option<u32>,
+    follower: follower::Config,
 }
 
-/// The same, with the snapshots of a node that is no signer to start from.
-pub fn federation_with_snapshots_of(file: &Path) -> Result<Federation> {
-    #[derive(Deserialize)]
-    struct AnyNode {
-        data_dir: std::path::PathBuf,
+impl Node {
+    /// Reads any role's.
+    pub fn load(file: &Path) -> Result<Self> {
+        Ok(Self { file: file.into(), ..service::config::load(file)? })
     }
-    let (mut federation, node) = (federation_of(file)?, service::config::load::<AnyNode>(file)?);
-    federation.borrow_unsigned_snapshots(&service::config::resolve(file, &node.data_dir));
-    Ok(federation)
+
+    pub(crate) fn data_dir(&self) -> PathBuf {
+        resolve(&self.file, &self.data_dir)
+    }
+
+    /// Opens its key file. The `passphrase_file` goes before the one that is configured.
+    pub fn unlock<K: KeyFile>(&self, passphrase_file: Option<&Path>) -> Result<K> {
+        let configured = self.passphrase_file.as_ref().map(|path| resolve(&self.file, path));
+        Ok(K::unlock(resolve(&self.file, &self.key_file), passphrase_file.or(configured.as_deref()))?)
+    }
+
+    /// The federation that it names, with its addresses and its sources of snapshots.
+    pub fn federation(&self) -> Result<Federation> {
+        Ok(self.follower.load(&self.file)?)
+    }
+
+    /// Lets a reader start from its snapshots. A signer's count only with its keys.
+    pub fn lend_snapshots(&self, mut to: Federation, signer: Option<&SignerKeys>) -> Federation {
+        match signer {
+            Some(keys) => to.borrow_snapshots(&self.data_dir(), keys.identity.public().into()),
+            None => to.borrow_unsigned_snapshots(&self.data_dir()),
+        }
+        to
+    }
 }
 
 #[cfg(test)]

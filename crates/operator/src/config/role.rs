@@ -1,6 +1,9 @@
 //! The kinds of node, and the template of each one's configuration.
 
-use std::{fmt, path::PathBuf};
+use std::path::{Path, PathBuf};
+use std::{fmt, net::SocketAddr};
+
+use service::config::{self, load};
 
 const HEADING: &str = "\
 # Relative paths start at this file's folder. CUSTODY_<FIELD> in the environment overrides a field, with __
@@ -42,6 +45,24 @@ impl Role {
             Self::Bulletin => [HEADING, &keys("replica"), include_str!("bulletin.toml"), follower].concat(),
             Self::Gateway => [HEADING, include_str!("gateway.toml"), follower].concat(),
             Self::Sponsor => [HEADING, &keys("sponsor"), include_str!("sponsor.toml"), follower].concat(),
+        }
+    }
+
+    /// Reads a configuration as the node itself would, and gives each field that it listens on.
+    pub(super) fn ports(self, file: &Path) -> Result<Vec<(&'static str, SocketAddr)>, config::Error> {
+        match self {
+            Self::Signer => {
+                load(file).map(|it: signer::Config| vec![("listen", it.listen), ("metrics", it.metrics)])
+            }
+            Self::Bulletin => load(file).map(|it: replica::Config| {
+                vec![
+                    ("peer_listen", it.peer_listen),
+                    ("client_listen", it.client_listen),
+                    ("metrics", it.metrics),
+                ]
+            }),
+            Self::Gateway => load(file).map(|it: gateway::Config| vec![("listen", it.listen)]),
+            Self::Sponsor => load(file).map(|it: sponsor::process::Config| vec![("metrics", it.metrics)]),
         }
     }
 

@@ -1,6 +1,6 @@
 //! From the members' stops to a cut that lacks only approvals. It is made at one signer's anchor, from that signer's records.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail};
 use client::words::names;
@@ -12,18 +12,28 @@ use super::{OwnSigner, Summary, check_is_free, check_release, read_stop};
 use crate::motion::ReplicaChanges;
 
 /// What an operator asks for.
+#[derive(clap::Args)]
 pub struct Draft {
-    /// The files of the members' stops.
-    pub stops: Vec<PathBuf>,
-    /// How the replicas change.
-    pub replicas: ReplicaChanges,
-    /// The next version of the rules, if it changes.
-    pub rules: Option<Rules>,
+    /// All the stops that you have, your own among them.
+    #[arg(required = true)]
+    stops: Vec<PathBuf>,
+    /// The configuration of your signer.
+    #[arg(long, value_name = "FILE", default_value = "signer.toml")]
+    pub config: PathBuf,
+    #[command(flatten)]
+    replicas: ReplicaChanges,
+    /// Upgrade to this version of the rules.
+    #[arg(long, value_name = "VERSION")]
+    rules: Option<u32>,
+    /// The draft to create.
+    #[arg(long, value_name = "FILE", default_value = "draft.cut")]
+    out: PathBuf,
 }
 
 impl Draft {
     /// Writes the draft. Stops that cannot count are left out, and the summary names them.
-    pub fn write(self, signer: &OwnSigner, out: &Path) -> Result<Summary> {
+    pub fn write(self, signer: &OwnSigner) -> Result<Summary> {
+        let out = &self.out;
         let (OwnSigner { federation, data_dir, keys }, id) = (signer, signer.id());
         let me = Key::from(keys.identity.public());
         let mut given: Vec<_> =
@@ -67,8 +77,11 @@ impl Draft {
         stops.truncate(state.stops_to_carry(&stops));
 
         let today = state.cut(&tip.hash);
-        let cut =
-            Cut { replicas: self.replicas.apply(state)?, rules: self.rules.unwrap_or(today.rules), ..today };
+        let cut = Cut {
+            replicas: self.replicas.apply(state)?,
+            rules: self.rules.map_or(today.rules, Rules),
+            ..today
+        };
         state.check_unsigned_cut(&cut)?;
         signer.check_reaches(cut.term, cut.position)?;
         check_release(&cut)?;

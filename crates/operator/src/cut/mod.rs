@@ -44,6 +44,18 @@ struct ApprovalFile {
 }
 
 impl OwnSigner {
+    /// The signer with this configuration. The `passphrase_file` goes before the one that is configured.
+    pub fn open(config: &Path, passphrase_file: Option<&Path>) -> Result<Self> {
+        service::config::load::<signer::Config>(config)?;
+        let node = crate::config::Node::load(config)?;
+        let keys: SignerKeys = node.unlock(passphrase_file)?;
+        Ok(Self {
+            federation: node.lend_snapshots(node.federation()?, Some(&keys)),
+            data_dir: node.data_dir(),
+            keys,
+        })
+    }
+
     /// Freezes the anchor, and writes the member's word for that. Its operator must have said that the folder was not restored.
     pub fn stop(&self, out: &Path) -> Result<Stop> {
         follower::cut::check_memory(&self.federation, &self.data_dir)?;

@@ -1,25 +1,35 @@
 //! From what an operator asks for to the action that custodians vote on.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use bitcoin::{OutPoint, Txid};
 use federation::governance::{Action, MAX_RELEASES, Objection};
 use federation::vault::Flight;
-use federation::{Card, Committee, Height, Key, Planned, State};
+use federation::{Committee, Height, Key, Planned, State};
+
+use crate::card;
 
 const NOT_FOUNDED: &str = "the founding ceremony has not finished";
 
 /// A change to today's committee.
+#[derive(clap::Args)]
 pub struct Rotation {
-    /// The names of the members that leave.
-    pub remove: Vec<String>,
-    /// The cards that join.
-    pub add: Vec<Card>,
-    /// The threshold, if not the usual one.
-    pub threshold: Option<u16>,
-    /// `min_ready`, if not the usual one.
-    pub min_ready: Option<u16>,
+    /// The members that leave.
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    remove: Vec<String>,
+    /// The cards of the members that join.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add: Vec<PathBuf>,
+    /// Members needed to sign [default: today's if the size stays, else the least above two thirds].
+    #[arg(long, value_name = "T")]
+    threshold: Option<u16>,
+    // Above the threshold, a key starts with a margin. It is off because n − `min_ready` + 1 members can then abort the
+    // ceremony: 16 of 64 did at the old default. Raise it if you prefer that risk to a key with no margin
+    // (journal/bugs/36-fewer-than-a-third-abort-a-ceremony.md).
+    /// Members that must prove their share before the key activates [default: the threshold].
+    #[arg(long, value_name = "N")]
+    min_ready: Option<u16>,
 }
 
 impl Rotation {
@@ -36,7 +46,7 @@ impl Rotation {
             let seat = members.iter().position(|card| card.name == *name);
             members.remove(seat.with_context(|| format!("epoch {} has no member {name}", active.epoch))?);
         }
-        for card in self.add {
+        for card in card::read_each(&self.add, card::read)? {
             let name = &card.name;
             let taken = members.iter().any(|member| member.name == *name);
             ensure!(!taken, "{name} is a member already; to replace its card, also give --remove {name}");

@@ -1,6 +1,6 @@
 //! Amendments: from the changes that an operator asks for, and back to the changes that custodians read.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use client::words::names;
@@ -14,24 +14,28 @@ use crate::founding::put_first;
 use crate::log::Log;
 
 /// Changes to today's replicas.
+#[derive(clap::Args)]
 pub struct ReplicaChanges {
-    /// The names of the replicas that leave.
-    pub remove: Vec<String>,
-    /// The cards of those that join.
-    pub add: Vec<Replica>,
-    /// The names of those to list first.
-    pub leaders: Vec<String>,
+    /// The replicas that leave.
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    remove_replica: Vec<String>,
+    /// The cards of the replicas that join. For an amendment they must be running, since each is asked to sign it.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    add_replica: Vec<PathBuf>,
+    /// The replicas to list first, so that they lead [default: today's order, and newcomers last].
+    #[arg(long, value_name = "NAME", num_args = 1..)]
+    leaders: Vec<String>,
 }
 
 impl ReplicaChanges {
     /// The next volume's replicas.
     pub(crate) fn apply(self, state: &State) -> Result<Vec<Replica>> {
         let Amendment { volume, mut replicas, .. } = state.amendment();
-        for name in &self.remove {
+        for name in &self.remove_replica {
             let place = replicas.iter().position(|replica| replica.name == *name);
             replicas.remove(place.with_context(|| format!("volume {volume} has no replica {name}"))?);
         }
-        for card in self.add {
+        for card in card::read_each(&self.add_replica, card::read_replica)? {
             let name = &card.name;
             let taken = replicas.iter().any(|replica| replica.name == *name);
             ensure!(!taken, "{name} is a replica already; to replace it, also give --remove-replica {name}");
@@ -43,15 +47,18 @@ impl ReplicaChanges {
 }
 
 /// Changes to today's volume.
+#[derive(clap::Args)]
 pub struct Changes {
-    /// How the replicas change.
-    pub replicas: ReplicaChanges,
-    /// The parameters that change.
-    pub settings: Vec<(String, String)>,
-    /// The next version of the rules, if it changes.
-    pub rules: Option<Rules>,
-    /// A rotation that the same vote starts.
-    pub rotation: Option<Rotation>,
+    #[command(flatten)]
+    replicas: ReplicaChanges,
+    /// Change a parameter. `custody status` lists them.
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = crate::config::setting)]
+    settings: Vec<(String, String)>,
+    /// Upgrade to this version of the rules.
+    #[arg(long, value_name = "VERSION")]
+    rules: Option<u32>,
+    #[command(flatten, next_help_heading = "To rotate with the same vote")]
+    rotation: Option<Rotation>,
 }
 
 impl Changes {
@@ -66,7 +73,7 @@ impl Changes {
             params.insert(name, value);
         }
         let committee = self.rotation.map(|rotation| rotation.committee(state)).transpose()?;
-        let rules = self.rules.unwrap_or(rules);
+        let rules = self.rules.map_or(rules, Rules);
         let unsigned = Amendment { volume, rules, replicas, params, committee, signatures: Vec::new() };
         state.check_amendment(&unsigned)?;
         let calls = state.volume().must_sign(&unsigned).map(|card| signature_of(log, state, card, &unsigned));

@@ -8,13 +8,14 @@ use client::words::{sat, span};
 use federation::governance::{Action, Motion};
 use federation::providers::{ProviderLoss, Quorum};
 use federation::settlement::Forecast;
-use federation::{Amendment, Amount, Card, Epoch, FeeRate, Height, Rules, State, genesis::Replica};
+use federation::{Amendment, Amount, Card, Committee, Epoch, Height, Rules, State, genesis::Replica};
 use follower::census::Health;
 use futures::future::join_all;
 use replica::{Clock, check_clock};
 
 use super::{Standing, standing::not_now};
 use crate::checks::Checks;
+use crate::config::out_of_reach;
 use crate::log::Log;
 use crate::{founding, rehearsal};
 
@@ -39,21 +40,19 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
     }
     let rules = if let Action::Amend(amendment) = &motion.action { amendment.rules } else { state.rules() };
     // The sweep of an amendment that also rotates is paid for under the new parameters.
-    let (mut amended, mut ready_replicas) = (None, None);
+    let (mut amended, mut absent_replicas) = (None, None);
     match &motion.action {
         Action::Amend(amendment) if standing == Standing::Open => {
             let next = amended.insert(state.amended(amendment));
-            ready_replicas = Some(check_amendment(log, amendment, next, &mut checks).await);
+            absent_replicas = Some(check_amendment(log, amendment, next, &mut checks).await);
         }
         // While nobody can sign, to pass a payout only lets in more requests that cannot be paid.
         Action::Pass { .. } => checks.require("active key", active_key_can_sign(state, "later payouts")),
         // It only warns, since a sweep may be waiting for the very sponsor that this repays.
         &Action::Disburse { amount, .. } if standing == Standing::Open => {
-            checks.advise("reserve afterwards", reserve_covers_sweep(state, state.sweep_fee_rate(), amount));
-            checks.advise(
-                "reserve, if fees rise",
-                reserve_covers_sweep(state, state.params().max_fee_rate, amount),
-            );
+            let [now, at_worst] = reserve_covers_sweep(state, amount);
+            checks.advise("reserve afterwards", now);
+            checks.advise("reserve, if fees rise", at_worst);
         }
         _ => {}
     }
@@ -61,10 +60,11 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
     let key = |(epoch, holders)| Quorum::of_key(epoch, holders, |card| is_able(epoch, card));
     let mut quorums = Vec::from_iter(state.keys_in_use().map(key));
     if let Some(committee) = motion.action.committee() {
-        let callees = committee.members.iter().map(|card| member(state, card, rules));
-        let ready = call_all("members", callees, committee.min_ready.into(), &mut checks).await;
+        let answers = join_all(committee.members.iter().map(|card| call_member(state, card, rules))).await;
+        let absent =
+            count("members", members(state, committee, answers), committee.min_ready.into(), &mut checks);
         let next = state.active().map_or(Epoch(0), |active| active.epoch + 1);
-        quorums.push(Quorum::of_key(next, committee, |card| ready.contains(&card.name)));
+        quorums.push(Quorum::of_key(next, committee, |card| !absent.contains(&card.name)));
         checks.require("old key", active_key_can_sign(state, "the sweep"));
         for (epoch, holders) in state.keys_in_use() {
             let able = Vec::from_iter(holders.members.iter().filter(|card| is_able(epoch, card)));
@@ -74,20 +74,17 @@ pub async fn preflight(log: &Log, motion: &Motion) -> Checks {
                 margin(able.len(), leaving, holders.threshold()),
             );
         }
-        let state = amended.as_ref().unwrap_or(state);
-        checks.require("reserve", reserve_covers_sweep(state, state.sweep_fee_rate(), Amount::ZERO));
-        checks.advise(
-            "reserve, if fees rise",
-            reserve_covers_sweep(state, state.params().max_fee_rate, Amount::ZERO),
-        );
+        let [now, at_worst] = reserve_covers_sweep(amended.as_ref().unwrap_or(state), Amount::ZERO);
+        checks.require("reserve", now);
+        checks.advise("reserve, if fees rise", at_worst);
     }
     if amended.is_some() || motion.action.committee().is_some() {
-        let ready = match ready_replicas {
-            Some(ready) => ready,
-            None => replicas_that_answer(log).await,
+        let absent = match absent_replicas {
+            Some(absent) => absent,
+            None => out_of_reach(&log.federation().cluster_of(state.volume())).await,
         };
         let next = amended.as_ref().unwrap_or(state);
-        quorums.push(Quorum::of_log(&next.volume().replicas, |card| ready.contains(&card.name)));
+        quorums.push(Quorum::of_log(&next.volume().replicas, |card| !absent.contains(&card.name)));
         for loss in ProviderLoss::of_each(&quorums) {
             let (subject, reason) = (format!("loss of provider {}", loss.name()), loss.reason);
             checks.advise(
@@ -126,38 +123,29 @@ fn foretell(state: &State, forecast: &Forecast) -> Result<String> {
     Ok(words)
 }
 
-async fn replicas_that_answer(log: &Log) -> Vec<String> {
-    let cluster = log.federation().cluster_of(log.state().volume());
-    let sightings = join_all(cluster.replicas.iter().map(|replica| cluster.sight(replica))).await;
-    let ours = cluster.replicas.iter().zip(sightings).filter(|(_, sighting)| *sighting == Sighting::Ours);
-    ours.map(|(replica, _)| replica.name.clone()).collect()
-}
-
-/// Gives the names of the next volume's replicas that are ready.
+/// Gives the names of the next volume's replicas that are not ready.
 async fn check_amendment(log: &Log, amendment: &Amendment, next: &State, checks: &mut Checks) -> Vec<String> {
     let state = log.state();
-    let members = state.serving_committees().chain(&amendment.committee).map(|it| it.members.len()).max();
-    let sound = founding::check_for_real_coins(state.network(), next.params(), members.unwrap_or(0));
+    let size = state.serving_committees().chain(&amendment.committee).map(|it| it.members.len()).max();
+    let sound = founding::check_for_real_coins(state.network(), next.params(), size.unwrap_or(0));
     checks.require("parameters", sound.map(|()| "all are within their ranges".into()));
 
     if amendment.rules != state.rules() {
         checks.require("release", rehearsal::ask(log.federation().path(), state, amendment));
         for record in state.unretired_epochs() {
-            let callees = record.committee.members.iter().map(|card| {
-                let Callee { name, is_new, answer } = member(state, card, amendment.rules);
+            let call = async |card: &Card| {
+                let answer = call_member(state, card, amendment.rules).await?;
                 let is_able = state.able(record.epoch).any(|it| *it == card.identity);
-                let answer = async move {
-                    let answer = answer.await?;
-                    ensure!(is_able, "it cannot sign with this key, and `custody status` says why");
-                    Ok(answer)
-                };
-                Callee { name, is_new, answer }
-            });
-            call_all(&format!("epoch {}", record.epoch), callees, record.committee.threshold(), checks).await;
+                ensure!(is_able, "it cannot sign with this key, and `custody status` says why");
+                Ok(answer)
+            };
+            let answers =
+                members(state, &record.committee, join_all(record.committee.members.iter().map(call)).await);
+            count(&format!("epoch {}", record.epoch), answers, record.committee.threshold(), checks);
         }
     }
 
-    let ready = call_replicas(log, "replica", &amendment.replicas, amendment.rules, checks).await;
+    let absent = call_replicas(log, "replica", &amendment.replicas, amendment.rules, checks).await;
     // An entry in `follower.replicas` can be made before its card is listed, and this node would then call that address.
     for (card, used) in amendment.replicas.iter().zip(log.federation().cluster_of(next.volume()).replicas) {
         let is_redirected =
@@ -176,7 +164,7 @@ async fn check_amendment(log: &Log, amendment: &Amendment, next: &State, checks:
     if amendment.rules != state.rules() && today.iter().any(|card| !amendment.replicas.contains(card)) {
         call_replicas(log, "old replica", today, amendment.rules, checks).await;
     }
-    ready
+    absent
 }
 
 async fn call_replicas(
@@ -189,17 +177,15 @@ async fn call_replicas(
     let (began, needed) = (Instant::now(), replicas.len() - (replicas.len() - 1) / 3);
     let answers = join_all(replicas.iter().map(|card| call_replica(log, card, rules, began))).await;
     let together = check_together(&answers.iter().flatten().collect::<Vec<_>>(), needed);
-    let ready = answers.iter().flatten().map(|it| it.name.to_owned()).collect();
-    let callees = replicas.iter().zip(answers).map(|(card, answer)| Callee {
-        name: format!("{kind} {}", card.name),
-        is_new: !log.state().volume().replicas.contains(card),
-        answer: async { answer.map(|_| "caught up, and answers with its key at both its addresses".into()) },
+    let answers = replicas.iter().zip(answers).map(|(card, answer)| {
+        let answer = answer.map(|_| "caught up, and answers with its key at both its addresses".into());
+        (format!("{kind} {}", card.name), !log.state().volume().replicas.contains(card), answer)
     });
-    call_all(&format!("{kind}s"), callees, needed, checks).await;
+    let absent = count(&format!("{kind}s"), answers.collect(), needed, checks);
     if let Err(problem) = together {
         checks.require(&format!("{kind}s together"), Err(problem));
     }
-    ready
+    absent.iter().map(|subject| subject[kind.len() + 1..].into()).collect()
 }
 
 /// A replica that is ready by itself.
@@ -241,38 +227,30 @@ fn check_together(ready: &[&Ready], needed: usize) -> Result<()> {
     Ok(())
 }
 
-/// A node that the motion relies on.
-struct Callee<F> {
-    name: String,
-    is_new: bool,
-    answer: F,
-}
+/// A node that the motion relies on: its name, whether it is new, and what it has answered.
+type Answer = (String, bool, Result<String>);
 
 /// A node that is down today is no reason to hold the motion up, but nobody should bring in one that is down.
-/// Gives the names of those that are ready.
-async fn call_all(
-    group: &str,
-    callees: impl Iterator<Item = Callee<impl Future<Output = Result<String>>>>,
-    needed: usize,
-    checks: &mut Checks,
-) -> Vec<String> {
-    let called = join_all(callees.map(async |it| (it.name, it.is_new, it.answer.await))).await;
-    let ready = Vec::from_iter(called.iter().filter(|(.., answer)| answer.is_ok()).map(|it| it.0.clone()));
-    let count = format!("{} of {} are ready, and it takes {needed}", ready.len(), called.len());
-    for (name, is_new, answer) in called {
+/// Gives the names of those that are not ready.
+fn count(group: &str, answers: Vec<Answer>, needed: usize, checks: &mut Checks) -> Vec<String> {
+    let absent = Vec::from_iter(answers.iter().filter(|(.., answer)| answer.is_err()).map(|it| it.0.clone()));
+    let ready = answers.len() - absent.len();
+    let count = format!("{ready} of {} are ready, and it takes {needed}", answers.len());
+    for (name, is_new, answer) in answers {
         if is_new { checks.require(&name, answer) } else { checks.advise(&name, answer) }
     }
-    checks.require(group, if ready.len() >= needed { Ok(count) } else { Err(anyhow!(count)) });
-    ready
+    checks.require(group, if ready >= needed { Ok(count) } else { Err(anyhow!(count)) });
+    absent
 }
 
-fn member<'a>(
-    state: &'a State,
-    card: &'a Card,
-    rules: Rules,
-) -> Callee<impl Future<Output = Result<String>>> {
-    let is_new = !state.serving_committees().any(|committee| committee.members.contains(card));
-    Callee { name: card.name.clone(), is_new, answer: call_member(state, card, rules) }
+fn members(state: &State, committee: &Committee, answers: Vec<Result<String>>) -> Vec<Answer> {
+    let is_new = |card| !state.serving_committees().any(|committee| committee.members.contains(card));
+    committee
+        .members
+        .iter()
+        .zip(answers)
+        .map(|(card, answer)| (card.name.clone(), is_new(card), answer))
+        .collect()
 }
 
 async fn call_replica<'a>(log: &Log, card: &'a Replica, rules: Rules, began: Instant) -> Result<Ready<'a>> {
@@ -345,18 +323,19 @@ fn active_key_can_sign(state: &State, what: &str) -> Result<String> {
     Ok(count)
 }
 
-/// Whether the reserve could pay for a handover at `rate`, once it has paid out `spent`.
-fn reserve_covers_sweep(state: &State, rate: FeeRate, spent: Amount) -> Result<String> {
-    let (cost, spare) =
-        (state.sweep_cost_at(rate), state.spare_reserve().checked_sub(spent).unwrap_or_default());
-    let sums = format!(
-        "the sweep costs about {} at {rate} sat/vB, and it has {} to spare",
-        sat(cost.to_sat()),
-        sat(spare.to_sat())
-    );
-    ensure!(
-        state.can_afford(cost + spent),
-        "{sums}; pay it more first (`custody account deposit --reserve`)"
-    );
-    Ok(sums)
+/// Whether the reserve could pay for a handover once it has paid out `spent`: at today's rate, and at the highest.
+fn reserve_covers_sweep(state: &State, spent: Amount) -> [Result<String>; 2] {
+    let spare = sat(state.spare_reserve().checked_sub(spent).unwrap_or_default().to_sat());
+    [state.sweep_fee_rate(), state.params().max_fee_rate].map(|rate| {
+        let cost = state.sweep_cost_at(rate);
+        let sums = format!(
+            "the sweep costs about {} at {rate} sat/vB, and it has {spare} to spare",
+            sat(cost.to_sat())
+        );
+        ensure!(
+            state.can_afford(cost + spent),
+            "{sums}; pay it more first (`custody account deposit --reserve`)"
+        );
+        Ok(sums)
+    })
 }
