@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use bitcoin::{BlockHash, OutPoint, Txid};
+use bitcoin::{OutPoint, Txid};
 use chain::Tip;
 use client::words::sat;
 use federation::{Key, State, books::Tally, coin::Coin};
@@ -153,7 +153,8 @@ async fn find_spends(
     }
     for height in (settled.height + 1..=tip.height).rev() {
         while known.height > height {
-            known = Tip { hash: parent(ledger, known.hash).await?, height: known.height - 1 };
+            let parent = ledger.get_block(known.hash).await?.header.prev_blockhash;
+            known = Tip { hash: parent, height: known.height - 1 };
         }
         let (block, is_new) = (ledger.get_block(hash).await?, hash != known.hash);
         for transaction in &block.txdata {
@@ -173,8 +174,4 @@ async fn find_spends(
         settled.height
     );
     Ok(spends)
-}
-
-async fn parent(ledger: &chain::Client, block: BlockHash) -> Result<BlockHash> {
-    Ok(ledger.get_block(block).await?.header.prev_blockhash)
 }

@@ -1,17 +1,23 @@
 //! Whether an audit has passed: what the log's replay and the ledger show together, and what they leave open.
 
-use std::{path::Path, str::FromStr};
+use std::{fmt, path::Path, str::FromStr};
 
 use bitcoin::BlockHash;
 use chain::Tip;
+use client::{api, words};
+use federation::books::Tally;
 use serde::Serialize;
 
 use crate::{
-    Failure, Report,
+    Counts, Failure, Guarded, Report,
     completeness::{self, Blocks},
     followed_to,
     reserves::{self, Reserves},
 };
+
+const MAY_BE_OLD: &str = "the log stands still or too few replicas answer, so this may be old. Those that do not may have more of it";
+const PASSED: &str = "every key follows from its transcript, no coin is planned twice, the books balance, and the members' \
+                      attestations do not dispute them";
 
 /// What an audit was asked to do.
 #[derive(Clone, Copy)]
@@ -88,7 +94,7 @@ impl Verdict {
     }
 
     /// What this pass leaves open, beyond what every pass does.
-    pub fn unchecked(&self) -> Vec<String> {
+    fn unchecked(&self) -> Vec<String> {
         let mut doubts = Vec::new();
         if self.report.may_be_old {
             doubts.push(format!("whether the log goes on after position {}", self.report.position));
@@ -115,6 +121,73 @@ impl Verdict {
         ));
         }
         doubts
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let report @ Report { federation_id, rules, position, confirmed_to, books, state, .. } = &self.report;
+        writeln!(
+            f,
+            "Federation {federation_id}, under version {rules} of the rules, up to position {position}"
+        )?;
+        writeln!(f, "  confirmed by the members' reports up to position {confirmed_to}")?;
+        if report.may_be_old {
+            writeln!(f, "  WARNING: {MAY_BE_OLD}")?;
+        }
+        if report.continued_from.0 > 0 {
+            writeln!(
+                f,
+                "  continued from an audit that had passed up to position {}",
+                report.continued_from
+            )?;
+        }
+        for epoch in &report.epochs {
+            let (state, quorum) =
+                (words::word(&epoch.state), format!("{}-of-{}", epoch.threshold, epoch.members.len()));
+            writeln!(f, "  epoch {:<3} {state:<8} {quorum:<10} {}", epoch.epoch, epoch.address)?;
+        }
+        let Counts { deposits, withdrawals, transfers, transactions, checkpoints, .. } = report.counts;
+        write!(f, "  {deposits} deposits, {withdrawals} withdrawals, {transfers} transfers, ")?;
+        writeln!(f, "{transactions} transactions, {checkpoints} signed checkpoints")?;
+        let Guarded { with_policy, frozen, paused } = report.accounts;
+        writeln!(
+            f,
+            "  {with_policy} accounts with a policy, {frozen} frozen, {paused} paused by the members"
+        )?;
+        let [coins, balances, unsettled, held] =
+            [books.assets(), books.balances, books.unsettled.amount, books.held.amount].map(|it| it.to_sat());
+        write!(f, "  coins {coins} = balances {balances} + unsettled {unsettled} + held {held} ")?;
+        writeln!(f, "+ reserve {} (satoshis)", books.reserve.to_sat())?;
+        writeln!(f, "  the ledger is settled up to block {}", state.settled_height())?;
+        let Tally { count, amount } = books.young();
+        writeln!(f, "  young: {count} of those coins, worth {}", amount.to_sat())?;
+        writeln!(f, "  covered: {}", words::cover(&api::Reserves::of(state, true)))?;
+        match &self.reserves {
+            Some(reserves) => reserves.fmt(f)?,
+            None => writeln!(f, "  the coins were not looked up on the ledger, which `--ledger` does")?,
+        }
+        self.blocks.iter().try_for_each(|blocks| blocks.fmt(f))?;
+        if report.mispriced.count > 0 {
+            writeln!(f, "  WRONG CHARGES: {}", report.mispriced.count)?;
+        }
+        report
+            .mispriced
+            .first
+            .iter()
+            .try_for_each(|it| writeln!(f, "    at {}: {}", it.position, it.reason))?;
+        if !report.differing.is_empty() {
+            writeln!(f, "  WARNING: these members attest another state: {}", report.differing.join(", "))?;
+        }
+        if !report.ok {
+            return Ok(());
+        }
+        writeln!(f, "Passed: {PASSED}.")?;
+        if confirmed_to < position {
+            write!(f, "That includes blocks after position {confirmed_to}, ")?;
+            writeln!(f, "which this log does not show to be confirmed. A fork or a cut may drop those.")?;
+        }
+        self.unchecked().iter().try_for_each(|doubt| writeln!(f, "Not checked: {doubt}."))
     }
 }
 

@@ -389,7 +389,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 format.print_as(&answer, answer.balance.to_sat())
             }
             Command::Statement { account, from, to, csv } => {
-                let statement = books::statement_in(&gateway, ours, &account.0, from, to).await?;
+                let statement = books::statement(&gateway, ours, &account.0, [from, to]).await?;
                 match csv {
                     true => to_stdout(&books::lines(&statement).to_csv()?),
                     false => format.print_as(&statement, books::show(&statement)),

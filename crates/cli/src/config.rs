@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 
 use operator::config::{self, Role};
+use operator::scratch::Scratch;
 use service::files::{self, Readers};
 
 use crate::options::setting;
 use crate::print::{Format, to_stdout};
-use crate::release::{Handover, finish};
+use crate::release::finish;
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -41,7 +42,7 @@ enum Command {
         role: Role,
         file: PathBuf,
         #[command(flatten)]
-        handover: Handover,
+        scratch: Scratch,
     },
 }
 
@@ -51,8 +52,7 @@ pub fn run(Args { command, format }: Args) -> anyhow::Result<()> {
             let text = config::generate(role, &settings)?;
             out.map_or_else(|| to_stdout(&text), |out| files::create(&out, text.as_bytes(), Readers::Owner))
         }
-        Command::Check { role, file, handover } => {
-            let mut scratch = handover.scratch();
+        Command::Check { role, file, mut scratch } => {
             let mut checks = block_on(config::check(role, &file, &mut scratch));
             if matches!(role, Role::Sponsor) {
                 checks = checks.map_err(crate::sponsor::without_older_releases);

@@ -44,18 +44,8 @@ enum Command {
     AddEncryption { file: PathBuf },
     /// Replace a member's signer keys: write a key file, a configuration and a draft card for a second signer.
     Renew {
-        /// The member's present card.
-        #[arg(long, value_name = "FILE")]
-        card: PathBuf,
-        /// The present signer's configuration.
-        #[arg(long, value_name = "FILE", default_value = "signer.toml")]
-        config: PathBuf,
-        /// Where others will reach the new signer. It listens on this port, and serves metrics on the next.
-        #[arg(long, value_name = "HOST:PORT")]
-        endpoint: String,
-        /// The folder to create.
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
+        #[command(flatten)]
+        renewal: Renewal,
         #[command(flatten)]
         next: NewPassphraseFile,
         #[command(flatten)]
@@ -130,12 +120,12 @@ pub fn run(Args { command, passphrase, format }: Args) -> anyhow::Result<()> {
             eprintln!("Back up {} again, and restart the signer so that it loads the key.", file.display());
             AnyKeys::Signer(keys)
         }
-        Command::Renew { card, config, endpoint, out, next, cost } => {
-            let renewal = Renewal::new(operator::card::read(&card)?, &config, endpoint, out)?;
-            let old_passphrase = passphrase.path().map(Path::to_owned).or(renewal.old_passphrase_file());
-            renewal.check(&SignerKeys::unlock(renewal.old_key_file(), old_passphrase.as_deref())?)?;
-            let new = Passphrase::choose_next(next.file.as_deref(), &renewal.key_file())?;
-            return format.print(&renewal.write(&new, next.file.as_deref(), cost.work_factor)?);
+        Command::Renew { renewal, next, cost } => {
+            return format.print(&renewal.write(
+                passphrase.path(),
+                next.file.as_deref(),
+                cost.work_factor,
+            )?);
         }
         Command::Passphrase { files, next } => {
             let old = Passphrase::find(passphrase.path(), &files[0])?;

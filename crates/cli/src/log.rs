@@ -5,14 +5,11 @@ use std::path::{Path, PathBuf};
 use client::api::AccountName;
 use federation::{Key, Position, RequestId};
 use follower::{Exported, Federation};
+use operator::scratch::Scratch;
 use replica::Pruned;
 use serde_json::json;
 
-use crate::{
-    options::http_url,
-    print::Format,
-    release::{Handover, finish},
-};
+use crate::{options::http_url, print::Format, release::finish};
 
 #[derive(clap::Args)]
 pub struct Common {
@@ -77,7 +74,7 @@ pub enum Command {
         /// Its id.
         id: RequestId,
         #[command(flatten)]
-        handover: Handover,
+        scratch: Scratch,
     },
 }
 
@@ -111,8 +108,8 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 .format
                 .print_as(&json!({ "bookmark": bookmark }), format!("Saved the bookmark {bookmark}."))
         }
-        Command::Find { common, account, id, handover } => {
-            let (federation, mut scratch) = (Federation::load(common.genesis)?, handover.scratch());
+        Command::Find { common, account, id, mut scratch } => {
+            let federation = Federation::load(common.genesis)?;
             let finding = operator::inquiry::find(federation, account.0, id, &mut scratch).await;
             common.format.print(&finish(finding, scratch)?)
         }

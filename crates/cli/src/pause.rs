@@ -4,11 +4,15 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use client::api::AccountName;
-use operator::{cut::OwnSigner, log::Log, scratch::needs_another_release};
+use operator::{
+    cut::OwnSigner,
+    log::Log,
+    scratch::{Scratch, needs_another_release},
+};
 
 use crate::options::PassphraseFile;
 use crate::print::Format;
-use crate::release::{Handover, finish};
+use crate::release::finish;
 use crate::runtime::block_on;
 
 #[derive(clap::Args)]
@@ -28,7 +32,7 @@ pub struct Args {
     #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
-    handover: Handover,
+    scratch: Scratch,
     #[command(flatten)]
     passphrase: PassphraseFile,
     #[command(flatten)]
@@ -36,9 +40,8 @@ pub struct Args {
 }
 
 /// An emergency leaves no time to make a bookmark or to pick a release, so this finds its own way as a node does.
-pub fn run(Args { config: file, accounts, withdraw, handover, passphrase, format }: Args) -> Result<()> {
+pub fn run(Args { config: file, accounts, withdraw, mut scratch, passphrase, format }: Args) -> Result<()> {
     let OwnSigner { mut federation, keys, .. } = OwnSigner::open(&file, passphrase.path())?;
-    let mut scratch = handover.scratch();
     scratch.path().inspect(|folder| federation.borrow_snapshots(folder, keys.identity.public().into()));
     let outcome = block_on(async {
         let mut log = Log::start(federation).await?;

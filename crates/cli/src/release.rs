@@ -4,7 +4,6 @@ use std::{
     env,
     ffi::{OsStr, OsString},
     os::unix::{ffi::OsStrExt, process::CommandExt},
-    path::PathBuf,
     process::{self, Command},
 };
 
@@ -21,21 +20,6 @@ const STARTED_AS: &str = "HANDED_OVER_BY";
 const STARTED_ANEW_AT: &str = "STARTED_ANEW_AT";
 /// A fault that is back so soon is not one that a start mends: a full disk, say.
 const LEAST_RUN_MS: u64 = 60_000;
-
-/// The option of a command that can hand its work on.
-#[derive(clap::Args)]
-pub struct Handover {
-    /// The folder in which one release leaves its work for another.
-    #[arg(long, hide = true, overrides_with = "scratch")]
-    scratch: Option<PathBuf>,
-}
-
-impl Handover {
-    /// The folder, with whatever another release has left there.
-    pub(crate) fn scratch(self) -> Scratch {
-        Scratch::new(self.scratch)
-    }
-}
 
 /// Ends a command, or hands it over with its scratch folder.
 pub(crate) fn finish<T>(outcome: anyhow::Result<T>, scratch: Scratch) -> anyhow::Result<T> {

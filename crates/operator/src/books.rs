@@ -25,49 +25,41 @@ async fn check_one(gateway: &Client, ours: Option<Digest>) -> Result<()> {
     Ok(())
 }
 
-/// A [`statement`] from the first gateway that has it and serves this federation, if one is given.
-pub async fn statement_in(
+/// Every line between these dates, from a gateway that has them all and serves this federation, if one is given.
+pub async fn statement(
     gateways: &Client,
     ours: Option<Digest>,
     account: &Key,
-    from: Option<Date>,
-    to: Option<Date>,
-) -> Result<Statement> {
-    if ours.is_none() {
-        return statement(gateways, account, from, to).await;
-    }
-    let mut failures = Vec::new();
-    for gateway in gateways.each() {
-        let read = async {
-            check_one(&gateway, ours).await?;
-            statement(&gateway, account, from.clone(), to.clone()).await
-        };
-        match read.await {
-            Ok(statement) => return Ok(statement),
-            Err(error) => failures.push(format!("{error:#}")),
-        }
-    }
-    anyhow::bail!("{}", failures.join("; "))
-}
-
-/// Every line between these dates. It fails unless some gateway has them all.
-pub async fn statement(
-    gateways: &Client,
-    account: &Key,
-    from: Option<Date>,
-    to: Option<Date>,
+    [from, to]: [Option<Date>; 2],
 ) -> Result<Statement> {
     // Without this, a gateway would begin wherever its history does.
     let after = from.is_none().then(|| "-1".into());
     let query = StatementQuery { from, to, after, limit: None };
     query.check()?;
-    let statement = match gateways.whole_statement(account, query).await {
-        Err(error) if error.is_archived() => Err(error)
-            .context("no gateway has all of that period: give a later `--from`, or an older gateway")?,
-        answer => answer?,
+    let read = async |gateways: &Client| {
+        check_one(gateways, ours).await?;
+        let statement = match gateways.whole_statement(account, query.clone()).await {
+            Err(error) if error.is_archived() => Err(error)
+                .context("no gateway has all of that period: give a later `--from`, or an older gateway")?,
+            answer => answer?,
+        };
+        ensure!(
+            statement.account == *account && statement.adds_up(),
+            "the gateways' statement does not add up"
+        );
+        Ok(Statement { history_after: Position(0), ..statement })
     };
-    ensure!(statement.account == *account && statement.adds_up(), "the gateways' statement does not add up");
-    Ok(Statement { history_after: Position(0), ..statement })
+    if ours.is_none() {
+        return read(gateways).await;
+    }
+    let mut failures = Vec::new();
+    for gateway in gateways.each() {
+        match read(&gateway).await {
+            Ok(statement) => return Ok(statement),
+            Err(error) => failures.push(format!("{error:#}")),
+        }
+    }
+    anyhow::bail!("{}", failures.join("; "))
 }
 
 /// A statement's lines.

@@ -15,7 +15,6 @@ use service::files::{self, Readers};
 
 use crate::card::{self, Summary, read_each};
 use crate::config::setting;
-use crate::defaults::{self, Listed};
 use crate::links::{Links, least_phase_ms};
 use crate::table;
 
@@ -187,25 +186,35 @@ pub(crate) fn check_for_real_coins(network: Network, params: &Params, members: u
 
 /// Every parameter with its default, one a line.
 pub fn defaults() -> String {
-    let links = plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS);
-    let by_links = links.settings().map(|(name, _)| name);
-    let list = |network| defaults::list(|settings| recommended(network, links, settings).ok());
-    let line = |(Listed { name, value, follows }, real): (Listed, Listed)| {
-        let mut notes = Vec::new();
-        if by_links.contains(&name) {
+    /// Far enough from any default to move all that is derived from it.
+    const PROBE_FACTOR: i64 = 600;
+    let by_links = plan_links(USUAL_LINK_MBIT, 0, None, MIN_REPLICAS).settings().map(|(name, _)| name);
+    let table = |network, settings: &[_]| toml::Table::try_from(usual_params(network, settings).ok()?).ok();
+    let [usual, real] =
+        [Network::Regtest, Network::Bitcoin].map(|it| table(it, &[]).expect("the defaults are sound"));
+    // What each parameter follows is found by running the very function that chooses them.
+    let probe = |(cause, value): (&String, &toml::Value)| {
+        let setting = (cause.clone(), ((value.as_integer()? + 1) * PROBE_FACTOR).to_string());
+        Some((cause.clone(), table(Network::Regtest, &[setting])?))
+    };
+    let probes = Vec::from_iter(usual.iter().filter_map(probe));
+    let line = |(name, value): (&String, &toml::Value)| {
+        let causes = probes.iter().filter(|(cause, moved)| cause != name && moved[name] != *value);
+        let (follows, mut notes) = (Vec::from_iter(causes.map(|(cause, _)| &**cause)), Vec::new());
+        if by_links.contains(name) {
             notes.push(format!("follows the links, and assumes {MIN_REPLICAS} replicas"));
         } else if !follows.is_empty() {
             notes.push(format!("follows {}", follows.join(", ")));
         }
-        if CHOSEN_OFF_REGTEST.contains(&&*name) {
+        if CHOSEN_OFF_REGTEST.contains(&&**name) {
             notes.push("must be set off regtest".into());
-        } else if real.value != value {
-            notes.push(format!("{} off regtest", real.value));
+        } else if real[name] != *value {
+            notes.push(format!("{} off regtest", real[name]));
         }
         let notes = if notes.is_empty() { String::new() } else { format!("  ({})", notes.join("; ")) };
         format!("{name} = {value}{notes}\n")
     };
-    list(Network::Regtest).into_iter().zip(list(Network::Bitcoin)).map(line).collect()
+    usual.iter().map(line).collect()
 }
 
 fn read_balances(path: &Path) -> Result<(BalancesFile, Vec<u8>)> {

@@ -15,7 +15,6 @@ pub mod checks;
 pub mod config;
 pub mod custodian;
 pub mod cut;
-mod defaults;
 pub mod founding;
 pub mod genesis;
 pub mod inquiry;

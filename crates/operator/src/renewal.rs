@@ -14,15 +14,24 @@ use service::{
 };
 use toml_edit::{DocumentMut, value};
 
-use crate::card::{Draft, Summary};
+use crate::card::{self, Draft, Summary};
+use crate::config::Node;
 
 /// What a member has today, and where its next signer is to be.
+#[derive(clap::Args)]
 pub struct Renewal {
-    card: Card,
-    config_file: PathBuf,
-    config: signer::Config,
+    /// The member's present card.
+    #[arg(long, value_name = "FILE")]
+    card: PathBuf,
+    /// The present signer's configuration.
+    #[arg(long, value_name = "FILE", default_value = "signer.toml")]
+    config: PathBuf,
+    /// Where others will reach the new signer. It listens on this port, and serves metrics on the next.
+    #[arg(long, value_name = "HOST:PORT")]
     endpoint: String,
-    folder: PathBuf,
+    /// The folder to create.
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
 }
 
 /// What a renewal has written.
@@ -41,68 +50,42 @@ pub struct Renewed {
 }
 
 impl Renewal {
-    /// Checks all that can be checked before a passphrase is asked for.
-    pub fn new(card: Card, config_file: &Path, endpoint: String, folder: PathBuf) -> Result<Self> {
-        Card::check_form(&card.name, &endpoint)?;
-        ensure!(
-            endpoint != card.endpoint,
-            "both signers will run for a while, so the new one needs another endpoint"
-        );
-        ensure!(!folder.exists(), "{} exists already; choose another name", folder.display());
-        let config = service::config::load(config_file)?;
-        Ok(Self { card, config_file: config_file.into(), config, endpoint, folder })
-    }
-
-    /// The key file that the new one will replace.
-    pub fn old_key_file(&self) -> PathBuf {
-        resolve(&self.config_file, &self.config.key_file)
-    }
-
-    /// The file of its passphrase, if the configuration names one.
-    pub fn old_passphrase_file(&self) -> Option<PathBuf> {
-        self.config.passphrase_file.as_ref().map(|file| resolve(&self.config_file, file))
-    }
-
-    /// Where the new key file will be.
-    pub fn key_file(&self) -> PathBuf {
-        self.folder.join("signer.key")
-    }
-
-    /// Fails unless the card is that of these keys. With an older card, the operator would stop the wrong signer.
-    pub fn check(&self, old: &SignerKeys) -> Result<()> {
-        let is_ours = self.card.identity == old.identity.public().into();
-        ensure!(is_ours, "that is not the card of {}", self.old_key_file().display());
-        Ok(())
-    }
-
-    /// Fills the new folder. Nothing of the old signer is touched.
+    /// Fills the new folder. Nothing of the old signer is touched, and all is checked before a new passphrase is asked for.
     pub fn write(
         self,
-        passphrase: &Passphrase,
+        old_passphrase: Option<&Path>,
         passphrase_file: Option<&Path>,
         work: WorkFactor,
     ) -> Result<Renewed> {
-        let keys = SignerKeys::generate();
-        let card = Draft::new(
-            &self.card.name,
-            &self.endpoint,
-            self.card.provider.clone(),
-            &keys,
-            self.card.custodian,
-        )?;
-        let (key_file, text) = (self.key_file(), self.next_config(passphrase_file)?);
-        let config = self.folder.join(self.config_file.file_name().context("the configuration is no file")?);
-        let draft = self.folder.join(format!("{}.draft", self.card.name));
-        service::disk::create_public_folder(&self.folder)?;
-        keys.create(&key_file, passphrase, work)?;
+        let (Self { endpoint, out, .. }, old) = (&self, card::read(&self.card)?);
+        Card::check_form(&old.name, endpoint)?;
+        ensure!(
+            *endpoint != old.endpoint,
+            "both signers will run for a while, so the new one needs another endpoint"
+        );
+        ensure!(!out.exists(), "{} exists already; choose another name", out.display());
+        let today: signer::Config = service::config::load(&self.config)?;
+        // With an older card, the operator would stop the wrong signer.
+        let identity = Node::load(&self.config)?.unlock::<SignerKeys>(old_passphrase)?.identity.public();
+        let old_key_file = resolve(&self.config, &today.key_file);
+        ensure!(old.identity == identity.into(), "that is not the card of {}", old_key_file.display());
+
+        let (keys, key_file) = (SignerKeys::generate(), out.join("signer.key"));
+        let passphrase = Passphrase::choose_next(passphrase_file, &key_file)?;
+        let card = Draft::new(&old.name, endpoint, old.provider, &keys, old.custodian)?;
+        let text = self.next_config(&today, passphrase_file)?;
+        let config = out.join(self.config.file_name().context("the configuration is no file")?);
+        let draft = out.join(format!("{}.draft", old.name));
+        service::disk::create_public_folder(out)?;
+        keys.create(&key_file, &passphrase, work)?;
         files::create(&config, text.as_bytes(), Readers::Owner)?;
         card.write(&draft)?;
-        Ok(Renewed { card: card.summary(), draft, key_file, config, old_identity: self.card.identity })
+        Ok(Renewed { card: card.summary(), draft, key_file, config, old_identity: old.identity })
     }
 
     /// The old configuration, with files and ports of its own: the endpoint's, and the one after it for metrics.
-    fn next_config(&self, passphrase_file: Option<&Path>) -> Result<String> {
-        let mut next: DocumentMut = files::read_text(&self.config_file)?.parse()?;
+    fn next_config(&self, today: &signer::Config, passphrase_file: Option<&Path>) -> Result<String> {
+        let mut next: DocumentMut = files::read_text(&self.config)?.parse()?;
         let port: u16 = self.endpoint.rsplit(':').next().unwrap_or_default().parse()?;
         let metrics_port =
             port.checked_add(1).context("the port after the endpoint's is needed for metrics")?;
@@ -110,9 +93,9 @@ impl Renewal {
         let path = |path: &Path| absolute(path).map(|path| value(path.display().to_string()));
         next["key_file"] = value("signer.key");
         next["data_dir"] = value("signer-data");
-        next["listen"] = on(self.config.listen, port);
-        next["metrics"] = on(self.config.metrics, metrics_port);
-        next["follower"]["genesis"] = path(&resolve(&self.config_file, &self.config.follower.genesis))?;
+        next["listen"] = on(today.listen, port);
+        next["metrics"] = on(today.metrics, metrics_port);
+        next["follower"]["genesis"] = path(&resolve(&self.config, &today.follower.genesis))?;
         match passphrase_file {
             Some(file) => next["passphrase_file"] = path(file)?,
             None => drop(next.remove("passphrase_file")),

@@ -10,30 +10,31 @@ use tempfile::TempDir;
 const PREFIX: &str = "custody-scratch-";
 
 /// It is made only when there is something to leave.
-pub struct Scratch(Option<PathBuf>);
+#[derive(clap::Args)]
+pub struct Scratch {
+    /// The folder in which one release leaves its work for another.
+    #[arg(long = "scratch", id = "scratch", hide = true, overrides_with = "scratch")]
+    folder: Option<PathBuf>,
+}
 
 impl Scratch {
-    /// With the folder that another release has handed on, if any.
-    pub fn new(folder: Option<PathBuf>) -> Self {
-        Self(folder)
-    }
-
     /// The folder, if there is one yet.
     pub fn path(&self) -> Option<&Path> {
-        self.0.as_deref()
+        self.folder.as_deref()
     }
 
     /// The folder, which is made if need be.
     pub fn create(&mut self) -> Result<&Path> {
-        let folder = self.0.take().map_or_else(|| TempDir::with_prefix(PREFIX).map(TempDir::keep), Ok)?;
-        Ok(self.0.insert(folder))
+        let folder =
+            self.folder.take().map_or_else(|| TempDir::with_prefix(PREFIX).map(TempDir::keep), Ok)?;
+        Ok(self.folder.insert(folder))
     }
 
     /// For the release that ends the command.
     pub fn remove(self) {
         let is_ours =
             |folder: &PathBuf| folder.file_name().is_some_and(|it| it.to_string_lossy().starts_with(PREFIX));
-        let _best_effort = self.0.filter(is_ours).map(service::disk::remove);
+        let _best_effort = self.folder.filter(is_ours).map(service::disk::remove);
     }
 }
 

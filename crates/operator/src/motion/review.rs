@@ -10,7 +10,7 @@ use client::{
 use federation::books::Tally;
 use federation::deposits::Place;
 use federation::governance::{Action, Motion};
-use federation::{Basis, Card, Committee, Digest, Key, State, Timestamp};
+use federation::{Basis, Committee, Digest, Key, State, Timestamp};
 use serde::Serialize;
 
 use super::Standing;
@@ -70,6 +70,7 @@ impl Review {
         // What it would change is told against today's state, which already has the change.
         let (carried, change) = (standing == Standing::Carried, Some(&motion.action));
         let change = change.filter(|_| !carried);
+        let facts = change.and_then(|action| facts(state, action)).unwrap_or_default();
         let twins =
             state.open_motions().filter(|(its, open)| **its != id && open.motion.action == motion.action);
         let twins = twins.map(|(twin, _)| format!("WARNING: the open motion {twin} does the same."));
@@ -84,15 +85,8 @@ impl Review {
                 Standing::Void(objection) | Standing::Blocked(objection) => Some(objection),
                 Standing::Open | Standing::Carried => None,
             },
-            difference: change
-                .and_then(Action::committee)
-                .map(|committee| Difference::between(today, committee)),
-            facts: change
-                .and_then(|action| facts(state, action))
-                .into_iter()
-                .flatten()
-                .chain(twins)
-                .collect(),
+            difference: change.and_then(Action::committee).map(|new| Difference::between(today, new)),
+            facts: facts.into_iter().chain(twins).collect(),
             approvals_needed: today.threshold,
             approved_by: voters(true),
             awaited: if carried { Vec::new() } else { voters(false) },
@@ -191,30 +185,16 @@ fn release(state: &State, deposit: &OutPoint, account: Key) -> String {
 
 impl Difference {
     fn between(before: &Committee, after: &Committee) -> Self {
-        let has = |committee: &Committee, card: &Card| {
-            let face = |card: &Card| (card.name.clone(), card.place(), card.keys());
-            committee.members.iter().any(|other| face(other) == face(card))
-        };
-        let only_in = |one: &Committee, other| {
-            one.members.iter().filter(|card| !has(other, card)).map(Summary::of).collect()
-        };
-        let strength = |committee: &Committee| Strength {
-            members: committee.members.len(),
-            threshold: committee.threshold,
-            margin: committee.max_faulty(),
-        };
-        Self {
-            before: strength(before),
-            after: strength(after),
-            removed: only_in(before, after),
-            added: only_in(after, before),
-            kept: after
-                .members
-                .iter()
-                .filter(|card| has(before, card))
-                .map(|card| card.name.clone())
-                .collect(),
-        }
+        let cards = |committee: &Committee| Vec::from_iter(committee.members.iter().map(Summary::of));
+        let (old, new) = (cards(before), cards(after));
+        let (kept, added): (Vec<_>, _) = new.iter().cloned().partition(|card| old.contains(card));
+        let removed = old.into_iter().filter(|card| !new.contains(card)).collect();
+        let [before, after] = [before, after].map(|it| Strength {
+            members: it.members.len(),
+            threshold: it.threshold,
+            margin: it.max_faulty(),
+        });
+        Self { before, after, removed, added, kept: kept.into_iter().map(|card| card.name).collect() }
     }
 }
 
