@@ -22,7 +22,7 @@ pub enum Market {
         /// From 0 to 1.
         share: f64,
     },
-    /// Others take a share of each block, at one rate and from block 20 on at another.
+    /// Others take a share of each block, at one rate and from block 10 on at another.
     Step {
         /// From 0 to 1.
         share: f64,
@@ -51,7 +51,7 @@ impl Market {
     pub(super) fn at(self, block: u64) -> FeeMarket {
         let (sat_per_vbyte, share) = match self {
             Self::Flat { share } => (if share > 0.0 { 5 } else { 1 }, share),
-            Self::Step { share, rates } => (rates[usize::from(block >= 20)], share),
+            Self::Step { share, rates } => (rates[usize::from(block >= 10)], share),
             Self::Spike => (spike(&[(20, 20), (25, 35), (26, 60), (30, 100)], block), 1.0),
             Self::Jump => (spike(&[(25, 100)], block), 1.0),
             Self::Climb => (spike(&[(23, 16), (24, 25), (25, 40), (26, 63), (27, 100)], block), 1.0),
