@@ -58,24 +58,25 @@ function otherAlarm(alarm) {
   );
 }
 
-export function outlook(margin) {
+export function outlook(margin, slow = []) {
   if (margin === null) return ["doubt", "Unknown"];
   if (margin < 0) return ["bad", `${-margin} too few`];
-  return margin ? ["good", `${margin} more may fail`] : ["warn", "No more may fail"];
+  return margin ? [slow.length ? "warn" : "good", `${margin} more may fail`] : ["warn", "No more may fail"];
 }
 
 function signerMargin({ signer_margin, missing_signers, unable_signers = [], slow_signers = [] }, keys = []) {
-  const [tone, text] = outlook(signer_margin);
+  const [tone, text] = outlook(signer_margin, slow_signers);
   const all = keys.length === 1 ? `All ${keys[0].members} can sign; it takes ${keys[0].threshold}.` : "All can sign.";
   const absent = missing_signers.filter((name) => !unable_signers.includes(name));
   const lists = [absent.length && `Missing: ${some(absent)}.`, unable_signers.length && `Running, but cannot sign: ${some(unable_signers)}.`];
   lists.push(slow_signers.length && `Slow: ${some(slow_signers)}.`);
-  return figure("Signers", text, lists.filter(Boolean).join(" ") || (signer_margin >= 0 && signer_margin !== null && all), tone === "good" && slow_signers.length ? "warn" : tone);
+  return figure("Signers", text, lists.filter(Boolean).join(" ") || (signer_margin >= 0 && signer_margin !== null && all), tone);
 }
 
 function replicaMargin(replicas) {
-  const [tone, text] = outlook(replicas?.margin ?? null);
+  const slow = replicas?.items.filter((it) => it.slow).map((it) => it.name) ?? [];
+  const [tone, text] = outlook(replicas?.margin ?? null, slow);
   const detail = replicas && `${replicas.voting} of ${count(replicas.items.length, "replica")} vote; it takes ${replicas.needed}.`;
   // When too few run, none can vote, so the margin does not say how many to start.
-  return figure("Replicas", replicas?.margin < 0 ? "No quorum" : text, detail, tone);
+  return figure("Replicas", replicas?.margin < 0 ? "No quorum" : text, slow.length ? `Slow: ${some(slow)}.` : detail, tone);
 }

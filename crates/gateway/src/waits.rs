@@ -51,7 +51,7 @@ pub(crate) struct WaitHistory {
 pub(crate) struct Pace {
     pub wait: Option<Wait>,
     pub is_slow: bool,
-    /// The accounts with most of those withdrawals, by the log, each with its count.
+    /// The accounts with most of those withdrawals, by the log, each with its count. They are counted only in trouble.
     pub busiest: Vec<(Key, u64)>,
 }
 
@@ -223,16 +223,12 @@ impl WaitHistory {
 
         let recent = self.past.iter().rev().take_while(|(it, _)| self.second.since(it.time) < NOW_MS);
         let (ended, mut counts) = (self.ended.iter().map(|it| &it.1), HashMap::<Key, u64>::new());
-        ended
-            .clone()
-            .chain(&overdue)
-            .filter_map(|it| it.account)
-            .for_each(|it| *counts.entry(it).or_default() += 1);
-        self.present = Pace {
-            wait: self.sum_up(ended, &overdue),
-            is_slow: recent.filter(|(_, is_slow)| *is_slow).count() >= SLOW_SECONDS,
-            busiest: busiest(counts),
-        };
+        let is_slow = recent.filter(|(_, is_slow)| *is_slow).count() >= SLOW_SECONDS;
+        if is_slow || self.arrivals.values().any(|it| it.turned_away.is_some()) {
+            let accounts = ended.clone().chain(&overdue).filter_map(|it| it.account);
+            accounts.for_each(|it| *counts.entry(it).or_default() += 1);
+        }
+        self.present = Pace { wait: self.sum_up(ended, &overdue), is_slow, busiest: busiest(counts) };
         self.second = Timestamp(time.0 - time.0 % 1_000);
     }
 

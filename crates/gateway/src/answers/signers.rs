@@ -167,6 +167,12 @@ impl Standing {
         self.summary.epoch
     }
 
+    /// Whether it can sign only with members that are slow.
+    pub fn needs_the_slow(&self) -> bool {
+        let slow = self.seats.iter().filter(|it| it.slow.is_some()).count();
+        (0..slow as i32).contains(&self.summary.margin)
+    }
+
     /// The margin that is sure to be left without this member.
     pub fn margin_without(&self, leaver: &Key) -> i32 {
         let counts = |it: &Seat| it.is_able() && it.is_running && it.identity != *leaver;

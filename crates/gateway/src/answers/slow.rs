@@ -9,7 +9,7 @@ use client::{
     words::{delay, names},
 };
 
-use super::signers::Signers;
+use super::signers::{Signers, Standing};
 use crate::waits::Pace;
 
 /// What makes a node slow, each with the delay that has been seen, or 0. Stops hold up all else, so they come first.
@@ -37,12 +37,22 @@ pub(super) fn nodes(signers: &Signers, replicas: &Replicas) -> Option<String> {
     super::sentences(alike.into_iter().map(say))
 }
 
-/// The message of the alarm `withdrawals_slow`, given that of `nodes_slow`.
-pub(super) fn withdrawals(pace: &Pace, nodes: Option<&str>) -> Option<String> {
+/// Whether the others are too few to do without the slow nodes. Liars alone cannot make that so.
+pub(super) fn are_needed(signers: &Signers, replicas: &Replicas) -> bool {
+    let (slow, sound): (Vec<_>, Vec<_>) =
+        replicas.items.iter().filter(|it| it.reachable).partition(|it| it.slow.is_some());
+    !slow.is_empty() && sound.len() < replicas.needed.into()
+        || signers.keys.iter().any(Standing::needs_the_slow)
+}
+
+/// The message of the alarm `withdrawals_slow`, given that of `nodes_slow`, and whether those nodes are needed.
+pub(super) fn withdrawals(pace: &Pace, nodes: Option<&str>, are_needed: bool) -> Option<String> {
     let wait = pace.wait.as_ref().filter(|_| pace.is_slow)?;
-    let who =
-        nodes.map_or_else(|| format!("No node is slower than the others.{}", accounts(pace)), Into::into);
-    Some(format!("Withdrawals wait: {wait}. {who}"))
+    let accounts = if are_needed { String::new() } else { accounts(pace) };
+    Some(format!(
+        "Withdrawals wait: {wait}. {}{accounts}",
+        nodes.unwrap_or("No node is slower than the others.")
+    ))
 }
 
 /// A sentence on who asks most, after a space, if anyone does.

@@ -53,8 +53,9 @@ fn a_wait_runs_from_the_first_try_and_its_stages_add_up() {
     it.arrive(0, 700);
     it.block(1, vec![accepted(0)]);
     it.block(2, vec![Event::Planned { transaction: payout(0..1) }]);
+    it.block(3, Vec::new());
     it.block(4, vec![Event::Broadcast { transaction: payout(0..1) }]);
-    let Pace { wait, busiest, .. } = it.pace_after(5..6);
+    let Pace { wait, busiest, .. } = it.pace_after(5..8);
     let Wait { count, p50_ms, stages_ms, stage, .. } = wait.unwrap();
     assert_eq!(Vec::from_iter(stages_ms.into_values()), [600, 300, 1_000, 2_000, 0]);
     assert_eq!((count, p50_ms, stage, busiest), (1, 3_900, Stage::Signing, vec![(request(0).account, 1)]));

@@ -6,7 +6,6 @@ use metrics::{counter, describe_counter, describe_gauge, gauge};
 use crate::{Report, Wallet};
 
 pub(super) fn describe() {
-    describe_gauge!("sponsor_ready", "1 while it follows both the log and the ledger, and so can act.");
     describe_gauge!("sponsor_wallet_height", "The last block of the ledger that the wallet has read.");
     describe_gauge!("sponsor_balance_sats", "The wallet's confirmed coins.");
     describe_gauge!("sponsor_low_balance_sats", "The balance below which the wallet is low.");
@@ -15,12 +14,13 @@ pub(super) fn describe() {
     describe_gauge!("sponsor_unhelped_transactions", "Stuck transactions that need a child and got none.");
     describe_counter!("sponsor_children_total", "Children that the ledger node took, replacements included.");
     describe_counter!("sponsor_upkeep_total", "Splits and merges of the wallet that the ledger node took.");
-    ready(false);
     report(&Report::default());
 }
 
-pub(super) fn ready(is_ready: bool) {
-    gauge!("sponsor_ready").set(u8::from(is_ready));
+/// It is made at each scrape, since readiness lapses when the worker hangs.
+pub(super) fn readiness(is_ready: bool) -> String {
+    let help = "1 while it follows both the log and the ledger, and so can act.";
+    format!("# HELP sponsor_ready {help}\n# TYPE sponsor_ready gauge\nsponsor_ready {}\n", u8::from(is_ready))
 }
 
 pub(super) fn height(height: u32) {

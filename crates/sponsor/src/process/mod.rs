@@ -4,7 +4,6 @@ mod claim;
 mod config;
 mod drain;
 mod gauges;
-mod readiness;
 mod rpc;
 mod saver;
 mod setup;
@@ -14,7 +13,7 @@ use std::{path::Path, thread};
 
 use anyhow::Result;
 use follower::{Follower, Options};
-use service::{DataDir, Probes};
+use service::{DataDir, Probes, http};
 use tokio::sync::watch;
 
 pub use self::{
@@ -39,7 +38,9 @@ pub async fn run(file: &Path) -> Result<()> {
     }
     let probes = Probes::install().also_saying(setup.federation.lack());
     gauges::describe();
-    tokio::spawn(probes.clone().serve(service::bind(setup.config.metrics)?));
+    let shown = probes.clone();
+    let routes = probes.router_with(move || gauges::readiness(shown.is_ready()));
+    tokio::spawn(http::serve(service::bind(setup.config.metrics)?, routes, http::Limits::METRICS));
     tracing::info!(address = %setup.address(key.script()), "sponsor started");
 
     let options = Options { data_dir: Some(data.path().into()), ..Options::default() };

@@ -1,10 +1,7 @@
 //! The thread that steps the sponsor, and tells the operator how it fares.
 
 use std::{
-    sync::{
-        Arc,
-        mpsc::{Sender, SyncSender},
-    },
+    sync::{Arc, mpsc::SyncSender},
     thread,
     time::{Duration, Instant},
 };
@@ -17,7 +14,7 @@ use service::Probes;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use super::{Rpc, Setup, gauges, readiness, saver};
+use super::{Rpc, Setup, gauges, saver};
 use crate::{Problem, Report, Sponsor, Wallet, cap};
 
 const STEPS_PER_BLOCK: u64 = 8;
@@ -39,7 +36,7 @@ const LOW_BALANCE_CAPS: u64 = 20;
 pub(super) struct Worker {
     sponsor: Sponsor,
     node: Rpc,
-    readiness: Sender<Option<String>>,
+    probes: Probes,
     progress: Progress,
     saver: SyncSender<Wallet>,
     /// The node's estimate after a block. It is asked only while the log lags.
@@ -82,7 +79,7 @@ impl Worker {
             offered: sponsor.wallet().last_block(),
             sponsor,
             node,
-            readiness: readiness::start(probes, LONGEST_ROUND)?,
+            probes,
             progress,
             saver: saver::start(setup.wallet_file())?,
             estimate: (None, None),
@@ -105,7 +102,11 @@ impl Worker {
                 }
                 Some(format!("{error:#}"))
             });
-            _ = self.readiness.send(why_not);
+            if self.probes.is_ready() != why_not.is_none() {
+                info!(ready = why_not.is_none(), "readiness changed");
+            }
+            self.probes.set_ready_for(why_not.is_none().then_some(LONGEST_ROUND));
+            self.probes.explain(why_not.unwrap_or_default() + "\n");
             self.save();
             let pause = Duration::from_millis(states.borrow().params().block_interval_ms / STEPS_PER_BLOCK);
             thread::sleep(pause.clamp(MIN_PAUSE, MAX_PAUSE));

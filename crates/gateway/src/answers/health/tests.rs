@@ -99,6 +99,11 @@ fn slow_replicas_explain_a_lag_and_no_stall() {
     };
     let slow = after(limping);
     assert_eq!((slow.level, &*slow.cause), (Warning, "Slow replicas: b1 (its disk is slow)."));
+    let one_liar = after(|it| {
+        limping(it);
+        it.replicas.needed = 0;
+    });
+    assert_eq!(one_liar.level, Unknown);
     let stalled = after(|it| {
         limping(it);
         it.doubt.stalled_for = A_WHILE;
