@@ -150,6 +150,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 74 | [Installing, TLS, and fewer steps](74-installing-and-fewer-steps.md) | `init`, `join` and `vote` keep no state but the old files, and a proxy's answer decides nothing. | Yes |
 | 75 | [A dashboard for a custodian on call](75-the-dashboard-on-call.md) | The gateway gives one verdict, and the page shows one confirmed state, marked when it is old. | Yes |
 | 76 | [Faults from the field](76-faults-from-the-field.md) | Ordinary files, passphrases and addresses are read as they were meant, and a ledger node is tried before it is used. | Yes |
+| 250 | [Why it is slow](250-why-it-is-slow.md) | The gateway times each wait by stage, and names a node only by its own polls or that node's word. | Yes |
 
 ## Speed
 

@@ -398,3 +398,5 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 948 | [The proof of one request could pass for the closing of an order](948-a-freeze-proved-a-closing.md) | fixed before any release | |
 | 920 | [A restart replayed millions of deposits](920-a-restart-replayed-millions-of-deposits.md) | fixed | |
 | 921 | [A false length in a snapshot could end the process](921-a-false-length-in-a-snapshot.md) | fixed before any release | |
+| 950 | [The verdict missed slow nodes, and the dashboard misled in seven ways](950-the-verdict-missed-slow-nodes.md) | fixed | A member with a slow Bitcoin node counts toward the margin that is shown. |
+| 951 | [A hung signer stayed ready, and a Bitcoin node's disk could hang it](951-a-hung-node-stayed-ready.md) | fixed | |
