@@ -238,7 +238,9 @@ Each numbered file records one decision: the problem, the options with their fig
 | 195 | [One line at the gateway](195-one-line-at-the-gateway.md) | The oldest ticket goes first, a served account steps back, and places follow the turns. | Yes; not finished |
 | 196 | [Half of the blocks for a handover](196-half-of-the-blocks.md) | Payouts leave a sweep half of each block, and busy accounts leave others an eighth. | Yes |
 | 197 | [Reads apart from requests](197-reads-apart.md) | Streams share their pages, and a quote waits for no list. | Yes |
-| 198 | [Prices and deadlines](198-prices-and-deadlines.md) | Three designs against a crowd, and a second reading of turns. | Not built |
+| 198 | [Prices and deadlines](198-prices-and-deadlines.md) | Three designs against a crowd, and a second reading of turns. | No: see 240 and 241 |
+| 240 | [A price for the last of the room](240-a-price-for-the-last-room.md) | Shares stay, and a signed priority fee passes a crowd. A posted price let one account set everyone's. | Yes |
+| 241 | [Above the maximum, deadlines, and what blocks pass over](241-the-maximum-deadlines-and-sponsors.md) | Withdrawals pay a dear market themselves, a deadline is an id dated back, and sponsors double what waits. | Yes |
 | 220 | [The run, measured](220-the-run-measured.md) | The benchmark writes its waits first, and takes the founders' parameters. | Yes |
 | 225 | [A lost leader's last blocks](225-a-lost-leaders-last-blocks.md) | Voters pass them on while they doubt it, so that all give up the same view. | Yes |
 | 226 | [False verdicts, and who calls whom](226-false-verdicts-and-who-calls.md) | Probation follows lateness, patience learns from queues, and one of two replicas calls. | Yes |

@@ -26,3 +26,5 @@ The attacker can answer a higher limit with more accounts and more money.
 One place that is given by lot needs no queue, but the wait grows with the attacker's accounts, and filling the bucket for it would break M17.
 
 **Still open.** Where an outflow limit is set, one owner of many accounts can keep larger withdrawals deferred for as long as it pays fees, or until custodians raise the limit. Nothing that was accepted is affected. `known_bug_45_one_owner_of_many_accounts_does_not_keep_a_larger_withdrawal_out_for_ever`.
+
+**A price would not help either.** With [priority fees](../240-a-price-for-the-last-room.md), the attacker would pay the victim's fee once for each twin. For a twentieth of the limit that is twenty fees in a window. Only a share of the amount would hurt, and honest users would pay it too. This is by arithmetic.

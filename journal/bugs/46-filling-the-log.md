@@ -36,3 +36,5 @@ No rule can end that. One owner's accounts look like a crowd, and if more accoun
 A newcomer to a full queue waited for up to 13 s, against 6 s before the lots; no leader lied in these runs, and the changed tests are as strict as before, but for the one that now counts places by rank, as the second queue requires.
 
 **Second reading, for [the threat model](../../SECURITY.md#when-an-assumption-fails).** Every request in the attack pays, so the queue cannot tell it from a crowd. A price for congestion would let the attacker set what everyone pays, and a stolen account would pay any price. P4 begins at acceptance, so no promise is broken.
+
+**Since then,** a request can [pay for priority](../240-a-price-for-the-last-room.md). A crowd must then outbid it with every request, at a gateway and for block space, and sets no price for whoever signs none. Replicas know no priority, so the expected failure stays.
