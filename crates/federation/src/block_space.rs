@@ -57,6 +57,11 @@ impl BlockSpace {
 }
 
 impl State {
+    /// Whether this account has had many of the last few thousand withdrawals.
+    pub fn is_busy(&self, account: &Key) -> bool {
+        self.block_space.is_busy(account)
+    }
+
     /// The priority that a withdrawal needs now, unless its account is busy. Above the highest, there is no room at all.
     pub fn priority_for_block_space(&self) -> u8 {
         self.block_space.steps.saturating_sub(MAX_PRIORITY)

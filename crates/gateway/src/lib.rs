@@ -26,6 +26,7 @@ mod index;
 mod indexer;
 mod line;
 mod node;
+mod pace;
 mod places;
 mod present;
 mod problem;

@@ -1,61 +1,52 @@
-//! The places on the way to the log: as many as the log's budget and the signers' turns have room for, given out by
-//! [one rule](crate::line). The log decides requests in its own order, so this is the last point at which one can pass another.
-//!
-//! Gateways know nothing of one another. Each takes the part of the room that its requests have lately had of the log.
+//! The way to the log. Requests get a place on it at the [pace](crate::pace) that the signers' turns and the log's budget allow,
+//! in the order of [one rule](crate::line). The log decides them as they come, so this is the last point at which one can pass another.
 
-use std::{
-    collections::{HashMap, HashSet},
-    time::{Duration, Instant},
-};
+use std::{cmp::Reverse, collections::HashMap};
 
 use bitcoin::secp256k1::schnorr::Signature;
 use federation::{Digest, Event, Key, Request, RequestId, State, Uptime};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::line::{Line, Ticket};
+use crate::{
+    line::{Line, Ticket},
+    pace::{Load, Pace},
+};
 
 /// What a request takes of the log's budget.
 const REQUEST_BYTES: u64 = 256;
 /// A request waits here only if its turn should come within this time.
-const SOON_S: u64 = 2;
+const SOON_MS: u64 = 1_500;
 /// No request is told to stay away for longer, since those before it may give up.
 const MAX_RETRY_AFTER_S: u64 = 8;
 /// Between this many and twice as many tickets are remembered.
 const TICKETS: usize = 1 << 17;
-/// Each refusal since its account last paid makes a request this many tickets younger, up to [`MAX_REFUSALS`].
-const TICKETS_PER_REFUSAL: u64 = 1_024;
-const MAX_REFUSALS: u32 = 16;
-/// The time over which gateways' parts of the log are measured.
-const LATELY_MS: f64 = 500.0;
-/// A gateway counts as having passed on this many more. So one that was idle gets a part, and busy ones' parts draw level.
-const HEAD_START: f64 = 32.0;
-/// Whoever floods the log past the gateways leaves no room. So each is sure of an eighth of what turns carry, within these bounds.
-const LEAST_PLACES: (u64, u64) = (8, 256);
+/// However much of the log others have had, a gateway has this many places.
+const LEAST_PLACES: u64 = 8;
 
-/// What needs no turn must not wait behind what does. And accounts are cheap, while a request that is not accepted is free.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What needs no turn must not wait behind what does, and no flood of payments may hold up the freeze that would end it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {
     Withdrawals,
-    /// With openings, controls and announcements.
+    /// With openings.
     Transfers,
-    /// Those that would not be accepted now, and those of accounts with a refusal since they last paid.
+    /// With announcements.
+    Controls,
+    /// Withdrawals that wait to be paid in parts. It has one place.
+    Parts,
+    /// Those that would not be accepted now, which cost their senders nothing.
     Doubtful,
 }
 
-/// The lanes in which a request needs a place, one after the other, each with its ticket there.
-pub(crate) fn lanes(state: &State, request: &Request, ticket: u64) -> Vec<(Lane, u64)> {
-    let is_sound = state.would_accept(request);
-    let refusals =
-        if is_sound { state.accounts().refusals(&request.signer()).min(MAX_REFUSALS) } else { MAX_REFUSALS };
-    let doubtful =
-        (refusals > 0).then_some((Lane::Doubtful, ticket + u64::from(refusals) * TICKETS_PER_REFUSAL));
-    let own = if request.is_withdrawal() && !state.would_guard(request) {
-        Lane::Withdrawals
-    } else {
-        Lane::Transfers
-    };
-    doubtful.into_iter().chain(is_sound.then_some((own, ticket))).collect()
+impl Lane {
+    /// The lane of a request that would be accepted.
+    fn by_kind(state: &State, request: &Request) -> Self {
+        match (state.would_guard(request), request.is_withdrawal()) {
+            (true, _) => Self::Controls,
+            (false, true) => Self::Withdrawals,
+            (false, false) => Self::Transfers,
+        }
+    }
 }
 
 /// Covers all of a request, and its signatures.
@@ -65,123 +56,118 @@ pub(crate) fn name(request: &Request, signature: &Signature, further: &[u8]) -> 
     threshold::tagged_hash("ticket", &[&request.message(&Digest::default()).0, signature.as_ref(), further])
 }
 
+/// An account could spoil its own requests, and head the line for nothing. So one with a refusal since it last paid has none.
+fn priority(state: &State, request: &Request) -> Reverse<u8> {
+    Reverse(if state.accounts().refusals(&request.signer()) == 0 { request.priority() } else { 0 })
+}
+
 pub(crate) struct Places(Mutex<Inner>);
 
 struct Inner {
     /// The most in a lane, whatever the log's budget.
     limit: u64,
-    /// By [`Lane`], each with how many it serves in a second.
-    lanes: [(Line<oneshot::Sender<()>>, u64); 3],
-    /// The newer generation, and the older.
-    tickets: [HashMap<Name, u64>; 2],
+    /// By [`Lane`].
+    lanes: [(Line<Caller>, Pace); 5],
+    /// The newer generation, and the older. Each says whether its request's signatures are known to be good.
+    tickets: [HashMap<Name, (u64, bool)>; 2],
     issued: u64,
     calls: u64,
-    /// The withdrawals that have a place.
-    passed_on: HashSet<(Key, RequestId)>,
-    /// The withdrawals that the log has lately carried: this gateway's, and all.
-    lately: (f64, f64),
+    /// The requests that have a place.
+    passed_on: HashMap<(Key, RequestId), (Lane, Load)>,
     fitted: Uptime,
-    /// How long a withdrawal holds its place, as a moving average.
-    trip_ms: f64,
 }
+
+type Caller = ((Key, RequestId), oneshot::Sender<()>);
 
 /// A request in its line, and then its place, until this is dropped.
 pub(crate) struct Place<'a> {
     places: &'a Places,
-    lane: Lane,
-    account: Key,
-    id: RequestId,
+    pub lane: Lane,
+    request: &'a Request,
     ticket: Ticket,
-    called: oneshot::Receiver<()>,
-    since: Option<Instant>,
+    pub called: oneshot::Receiver<()>,
 }
 
 impl Places {
     pub fn new(limit: usize) -> Self {
         Self(Mutex::new(Inner {
             limit: limit as u64,
-            lanes: [(); 3].map(|()| (Line::new(0), 1)),
+            lanes: [(); 5].map(|()| (Line::new(0), Pace::default())),
             tickets: Default::default(),
             issued: 0,
             calls: 0,
-            passed_on: HashSet::new(),
-            lately: (0.0, 0.0),
+            passed_on: HashMap::new(),
             fitted: Uptime(0),
-            trip_ms: LATELY_MS,
         }))
     }
 
-    /// Follows a block. More places than the log serves in a second would only lengthen the replicas' queues.
+    /// Follows a block.
     pub fn fit(&self, state: &State, events: &[Event]) {
-        let inner = &mut *self.0.lock();
-        let before = std::mem::replace(&mut inner.fitted, state.uptime());
-        let kept = (-(state.uptime().since(before) as f64) / LATELY_MS).exp();
-        let (mut own, mut all) = (inner.lately.0 * kept, inner.lately.1 * kept);
-        for event in events {
-            let (Event::Accepted { request, .. } | Event::Deferred { request, .. }) = event else { continue };
-            all += f64::from(request.is_withdrawal());
-            if inner.passed_on.contains(&(request.signer(), request.id)) {
-                own += 1.0;
-            } else if matches!(event, Event::Accepted { .. }) {
-                inner.lanes[Lane::Withdrawals as usize].0.count_as_served(request.signer());
-            }
-        }
-        inner.lately = (own, all);
-        let part = |whole: u64| (whole as f64 * (own + HEAD_START) / (all + HEAD_START)) as u64;
-
-        let (log_per_s, room) =
-            (state.params().log_bytes_per_s / REQUEST_BYTES, state.room(inner.trip_ms as u64));
-        let most = inner.limit.min(log_per_s);
-        let least =
-            (room.per_s.min(log_per_s) * inner.trip_ms as u64 / 8_000).clamp(LEAST_PLACES.0, LEAST_PLACES.1);
-        let places = part(room.places.min(log_per_s)).max(least).min(most);
-        let sizes = [(places, part(room.per_s.min(log_per_s))), (most, 0), (places.div_ceil(4), 0)];
-        for ((line, speed), (places, per_s)) in inner.lanes.iter_mut().zip(sizes) {
-            (line.places, *speed) = (places, per_s.max(places).max(1));
-            call(line);
+        let (log_per_s, inner) = (state.params().log_bytes_per_s / REQUEST_BYTES, &mut *self.0.lock());
+        let ms = state.uptime().since(std::mem::replace(&mut inner.fitted, state.uptime()));
+        events.iter().for_each(|event| inner.count(state, event));
+        let wanted_ms = inner.lanes[Lane::Withdrawals as usize].1.wanted_work_ms(ms, state.work_ms());
+        let withdrawals = state.pace(wanted_ms).min(log_per_s - log_per_s / 16);
+        for lane in [Lane::Withdrawals, Lane::Transfers, Lane::Controls, Lane::Parts, Lane::Doubtful] {
+            let per_s = match lane {
+                Lane::Withdrawals => withdrawals,
+                Lane::Transfers | Lane::Controls | Lane::Parts => log_per_s,
+                // Replicas give them a sixteenth of the log. Beside a line for turns, they get a sixteenth of that.
+                Lane::Doubtful if inner.lanes[Lane::Withdrawals as usize].0.waiting > 0 => withdrawals / 16,
+                Lane::Doubtful => log_per_s / 16,
+            };
+            let (line, pace) = &mut inner.lanes[lane as usize];
+            pace.advance(ms, per_s);
+            // More places than the log serves in a second would only lengthen the replicas' queues.
+            let places = pace.part_of(log_per_s).max(LEAST_PLACES).min(inner.limit);
+            line.places = if lane == Lane::Parts { 1 } else { places };
+            inner.call(lane);
         }
     }
 
-    /// Whether this request has a ticket, and so a good signature.
-    pub fn has_seen(&self, name: &Name) -> bool {
-        self.0.lock().tickets.iter().any(|generation| generation.contains_key(name))
+    /// Whether this request's signatures are known to be good.
+    pub fn has_checked(&self, name: &Name) -> bool {
+        self.0.lock().find(name).is_some_and(|(_, is_checked)| is_checked)
     }
 
-    /// The number of a well-signed request, in the order in which this gateway first saw them.
-    pub fn ticket(&self, name: Name) -> u64 {
-        let Inner { tickets, issued, .. } = &mut *self.0.lock();
-        let number = tickets.iter().find_map(|generation| generation.get(&name)).copied();
-        *issued += u64::from(number.is_none());
-        if tickets[0].len() >= TICKETS {
-            tickets.swap(0, 1);
-            tickets[0].clear();
-        }
-        *tickets[0].entry(name).or_insert(number.unwrap_or(*issued))
+    /// A request's number, in the order in which this gateway first saw them.
+    pub fn ticket(&self, name: Name, is_checked: bool) -> u64 {
+        self.0.lock().ticket(name, is_checked)
     }
 
-    /// Puts a request in line, by its ticket. If its turn would not come soon, says instead
-    /// after how many seconds it should come back.
-    pub fn join(&self, request: &Request, (lane, ticket): (Lane, u64)) -> Result<Place<'_>, u16> {
+    /// If a request's turn would not come soon, says after how many seconds it should come back. This is cheap, and
+    /// needs no good signature: only those in line count against an account.
+    pub fn retry_after_s(&self, state: &State, request: &Request, name: &Name) -> Option<u16> {
+        let (lane, inner) = (Lane::by_kind(state, request), self.0.lock());
+        let number = inner.find(name).map_or(inner.issued + 1, |(number, _)| number);
+        inner.retry_after_s(lane, request, (priority(state, request), number, 0))
+    }
+
+    /// Puts a well-signed request in line, by its ticket, or says after how many seconds it should come back.
+    pub fn join<'a>(&'a self, state: &State, request: &'a Request, ticket: u64) -> Result<Place<'a>, u16> {
+        let lane = match state.would_accept(request) {
+            true => Lane::by_kind(state, request),
+            false if state.would_hold_parts(request) => Lane::Parts,
+            false => Lane::Doubtful,
+        };
+        let has_refusals = state.accounts().refusals(&request.signer()) > 0;
         let inner = &mut *self.0.lock();
         inner.calls += 1;
-        let ticket = (ticket, inner.calls);
-        let (line, per_s) = &mut inner.lanes[lane as usize];
-        let (waiting, older) = line.ahead(&request.signer(), ticket);
-        if waiting > SOON_S * *per_s {
-            return Err((older / *per_s - 1).min(MAX_RETRY_AFTER_S) as u16);
-        }
+        let ticket = (priority(state, request), ticket, inner.calls);
+        inner.retry_after_s(lane, request, ticket).map_or(Ok(()), Err)?;
         let (caller, called) = oneshot::channel();
-        line.join(request.signer(), ticket, caller);
-        call(line);
-        Ok(Place {
-            places: self,
-            lane,
-            account: request.signer(),
-            id: request.id,
-            ticket,
-            called,
-            since: None,
-        })
+        let caller = ((request.account, request.id), caller);
+        inner.lanes[lane as usize].0.join(request.signer(), has_refusals, ticket, caller);
+        inner.call(lane);
+        Ok(Place { places: self, lane, request, ticket, called })
+    }
+
+    /// If a light account's withdrawal would wait for over a second, the least priority with which it would wait a quarter of that.
+    pub fn priority_needed(&self) -> u8 {
+        let (line, pace) = &self.0.lock().lanes[Lane::Withdrawals as usize];
+        let per_s = pace.own_per_s(Load::Light) as usize;
+        let to_pass = line.light().nth(per_s).and(line.light().nth(per_s / 4));
+        to_pass.map_or(0, |(Reverse(priority), ..)| priority + 1)
     }
 
     /// The requests that have a place or wait for one, apart from doubtful ones.
@@ -190,19 +176,59 @@ impl Places {
     }
 }
 
-fn call(line: &mut Line<oneshot::Sender<()>>) {
-    while let Some(caller) = line.serve() {
-        let _is_leaving = caller.send(());
+impl Inner {
+    fn find(&self, name: &Name) -> Option<(u64, bool)> {
+        self.tickets.iter().find_map(|generation| generation.get(name)).copied()
     }
-}
 
-impl Place<'_> {
-    /// Waits for the place.
-    pub async fn take(&mut self) {
-        let _ = (&mut self.called).await;
-        if self.lane == Lane::Withdrawals {
-            self.since = Some(Instant::now());
-            self.places.0.lock().passed_on.insert((self.account, self.id));
+    fn ticket(&mut self, name: Name, is_checked: bool) -> u64 {
+        let (number, was_checked) = self.find(&name).unwrap_or((self.issued + 1, false));
+        self.issued = self.issued.max(number);
+        if self.tickets[0].len() >= TICKETS {
+            self.tickets.swap(0, 1);
+            self.tickets[0].clear();
+        }
+        self.tickets[0].insert(name, (number, is_checked || was_checked));
+        number
+    }
+
+    fn retry_after_s(&self, lane: Lane, request: &Request, ticket: Ticket) -> Option<u16> {
+        let ((line, pace), signer) = (&self.lanes[lane as usize], request.signer());
+        // A place is held for less than a second.
+        let per_s = pace.own_per_s(line.load(&signer)).min(line.places.max(LEAST_PLACES) * 2).max(1);
+        let (waiting, older) = line.ahead(&signer, ticket);
+        let seconds = (older / per_s).saturating_sub(1).clamp(1, MAX_RETRY_AFTER_S);
+        (waiting * 1_000 > SOON_MS * per_s).then_some(seconds as u16)
+    }
+
+    /// Notes a request that the log has carried, whoever passed it on.
+    fn count(&mut self, state: &State, event: &Event) {
+        let (request, lane) = match event {
+            Event::Accepted { request, .. } => (request, Lane::Withdrawals),
+            Event::Deferred { request, .. } if request.is_withdrawal() => (request, Lane::Withdrawals),
+            Event::Transferred { request, .. } => (request, Lane::Transfers),
+            Event::Refused { request, .. } => (request, Lane::Doubtful),
+            _ => return,
+        };
+        if let Some((lane, load)) = self.passed_on.get(&(request.account, request.id)) {
+            return self.lanes[*lane as usize].1.count_on_the_log(*load, true);
+        }
+        let (line, pace) = &mut self.lanes[lane as usize];
+        let load = if state.is_busy(&request.account) { Load::Busy } else { line.load(&request.signer()) };
+        pace.count_on_the_log(load, false);
+        if !matches!(event, Event::Deferred { .. }) {
+            line.count_as_served(request.signer());
+        }
+    }
+
+    /// Gives out what places it can. Credit comes only with blocks, so one request may always be on its way to cause one.
+    fn call(&mut self, lane: Lane) {
+        let (line, pace) = &mut self.lanes[lane as usize];
+        while let Some(((request, caller), load)) = line.serve(pace.lends_below().filter(|_| line.taken > 0))
+        {
+            pace.spend(load);
+            self.passed_on.insert(request, (lane, load));
+            let _is_leaving = caller.send(());
         }
     }
 }
@@ -210,93 +236,143 @@ impl Place<'_> {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let inner = &mut *self.places.0.lock();
-        let (line, _) = &mut inner.lanes[self.lane as usize];
-        if line.leave(self.account, self.ticket) {
-            call(line);
-        }
-        if let Some(since) = self.since {
-            inner.passed_on.remove(&(self.account, self.id));
-            // A gap in the log says nothing of the next trips.
-            let trip_ms = since.elapsed().min(Duration::from_secs(1)).as_millis() as f64;
-            inner.trip_ms += (trip_ms - inner.trip_ms) / 256.0;
-        }
+        inner.passed_on.remove(&(self.request.account, self.request.id));
+        inner.lanes[self.lane as usize].0.leave(self.request.signer(), self.ticket);
+        inner.call(self.lane);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use federation::Params;
-    use futures::FutureExt;
+    use federation::{
+        Epoch, Params,
+        terms::{Control, Terms},
+    };
 
     use super::*;
     use crate::world::{BTC, World};
 
-    /// A gateway with this many places, which serve as many in a second.
-    fn gateway(limit: usize) -> (World, Places) {
-        let params = Params { log_bytes_per_s: 200 * REQUEST_BYTES, ..Params::default() };
-        let (world, places) = (World::funded(params, &[BTC; 20]), Places::new(limit));
+    /// A gateway with this many places, and a log that carries 640 requests a second.
+    fn gateway(limit: usize, coins: &[u64]) -> (World, Places) {
+        let params = Params { log_bytes_per_s: 640 * REQUEST_BYTES, pool_coins: 2_000, ..Params::default() };
+        let (world, places) = (World::funded(params, coins), Places::new(limit));
         places.fit(&world.state, &[]);
         (world, places)
     }
 
-    fn join<'a>(places: &'a Places, world: &World, request: &Request) -> Result<Place<'a>, u16> {
-        let ticket = places.ticket(request.message(world.state.id()).0);
-        places.join(request, lanes(&world.state, request, ticket)[0])
+    fn name_of(request: &Request) -> Name {
+        request.message(&Digest::default()).0
+    }
+
+    fn join<'a>(places: &'a Places, world: &World, request: &'a Request) -> Result<Place<'a>, u16> {
+        places.join(&world.state, request, places.ticket(name_of(request), true))
     }
 
     fn has_a_place(place: &mut Place) -> bool {
-        place.take().now_or_never().is_some()
+        place.called.try_recv().is_ok()
     }
 
     #[test]
     fn what_cannot_be_served_soon_is_told_when_to_come_back_and_then_passes_all_that_came_later() {
-        let (mut world, places) = gateway(1);
-        let requests = [(); 1_002].map(|()| world.request(1_000));
+        let (mut world, places) = gateway(1, &[BTC; 20]);
+        let requests = [(); 100].map(|()| world.request(1_000));
         let answers = requests.each_ref().map(|request| join(&places, &world, request));
-        let told = [401, 402, 1_001].map(|at| answers[at].as_ref().err().copied());
-        assert_eq!(told, [None, Some(1), Some(4)]);
-        assert!(places.has_seen(&requests[402].message(world.state.id()).0) && !places.has_seen(&[0; 32]));
+        let told = [25, 26, 99].map(|at| answers[at].as_ref().err().copied());
+        assert_eq!(told, [None, Some(1), Some(5)]);
 
         let first = answers.into_iter().next();
-        let [mut later, mut earlier] = [700, 402].map(|at| join(&places, &world, &requests[at]).unwrap());
+        let [mut later, mut earlier] = [70, 26].map(|at| join(&places, &world, &requests[at]).unwrap());
         drop(first);
         assert!(has_a_place(&mut earlier) && !has_a_place(&mut later));
     }
 
     #[test]
-    fn a_transfer_and_a_withdrawal_wait_neither_for_each_other_nor_for_an_overdraft() {
-        let (mut world, places) = gateway(1);
+    fn a_flood_is_turned_away_unchecked_and_a_forgery_counts_against_nobody() {
+        let (mut world, places) = gateway(1, &[BTC; 20]);
+        let (requests, next) = ([(); 26].map(|()| world.request(1_000)), world.request(1_000));
+        let told = || places.retry_after_s(&world.state, &next, &name_of(&next));
+        requests.iter().for_each(|request| _ = places.ticket(name_of(request), false));
+        assert!(told().is_none() && !places.has_checked(&name_of(&requests[0])));
+
+        let _line = requests.each_ref().map(|request| join(&places, &world, request).unwrap());
+        assert!(told() == Some(1) && places.has_checked(&name_of(&requests[0])));
+        let other = Request { account: Key([7; 32]), ..next.clone() };
+        assert_eq!(places.retry_after_s(&world.state, &other, &name_of(&other)), None);
+    }
+
+    #[test]
+    fn a_freeze_passes_its_own_accounts_flood_of_withdrawals_transfers_and_overdrafts() {
+        let (mut world, places) = gateway(1, &[BTC; 20]);
         let payee = world.stranger().1;
-        let requests = [world.request(1_000 * BTC), world.transfer(payee, BTC), world.request(1_000)];
-        let mut first = requests.each_ref().map(|request| join(&places, &world, request).unwrap());
-        let mut second = requests.each_ref().map(|request| join(&places, &world, request).unwrap());
-        assert!(first.iter_mut().all(has_a_place) && !second.iter_mut().any(has_a_place));
-    }
-
-    #[test]
-    fn an_account_with_one_refusal_passes_a_crowd_that_would_be_refused() {
-        let (mut world, places) = gateway(4);
-        assert!(matches!(world.withdraw(1_000 * BTC), Event::Refused { .. }));
-        let crowd = [(); 3].map(|()| Request { account: world.stranger().1, ..world.request(1_000) });
-        let [first, mut second, _third] =
-            crowd.each_ref().map(|request| join(&places, &world, request).unwrap());
-        let request = world.request(1_000);
-        let mut sound = join(&places, &world, &request).unwrap();
-        drop(first);
-        assert!(has_a_place(&mut sound) && !has_a_place(&mut second));
-        assert!(lanes(&world.state, &request, 7)[1..] == [(Lane::Withdrawals, 7)], "it still waits its turn");
-    }
-
-    #[test]
-    fn a_gateway_leaves_room_for_what_others_pass_on_and_takes_it_back_when_they_stop() {
-        let (mut world, places) = gateway(1_000);
-        let count = |world: &World, events: &[Event]| {
-            places.fit(&world.state, events);
-            places.0.lock().lanes[Lane::Withdrawals as usize].0.places
+        let kinds = |world: &mut World| {
+            [world.request(1_000 * BTC), world.transfer(payee, BTC), world.request(1_000)]
         };
-        let foreign = vec![world.withdraw(1_000); 96];
-        assert_eq!([count(&world, &[]), count(&world, &foreign)], [200, 50]);
-        world.wait(5_000);
-        assert_eq!(count(&world, &[]), 199);
+        let flood = [(); 100].map(|()| kinds(&mut world));
+        let mut first = flood[0].each_ref().map(|request| join(&places, &world, request).unwrap());
+        assert!(first.iter_mut().all(has_a_place), "none of these kinds waits for another");
+        let mut rest =
+            Vec::from_iter(flood[1..].iter().flatten().map(|request| join(&places, &world, request)));
+        assert!(
+            rest[rest.len() - 3..].iter().all(Result::is_err) && !rest.iter_mut().flatten().any(has_a_place)
+        );
+
+        let terms = Some(Terms { control: Some(Control::Freeze), ..Terms::default() }.into());
+        let blank = world.request(0);
+        let freeze =
+            Request { id: blank.id.kept_for(&blank.account), script: Default::default(), terms, ..blank };
+        assert_eq!(places.retry_after_s(&world.state, &freeze, &name_of(&freeze)), None);
+        assert!(has_a_place(&mut join(&places, &world, &freeze).unwrap()));
+    }
+
+    #[test]
+    fn an_account_with_any_number_of_refusals_passes_a_crowd_that_would_be_refused() {
+        let (mut world, places) = gateway(4, &[BTC; 20]);
+        (0..20).for_each(|_| assert!(matches!(world.withdraw(1_000 * BTC), Event::Refused { .. })));
+        let crowd = [(); 10].map(|()| Request { account: world.stranger().1, ..world.request(1_000) });
+        let request = world.request(1_000);
+        let mut line = crowd.each_ref().map(|request| join(&places, &world, request).unwrap());
+        assert!(!has_a_place(&mut line[9]) && has_a_place(&mut join(&places, &world, &request).unwrap()));
+    }
+
+    #[test]
+    fn withdrawals_in_parts_wait_in_order_and_hold_up_no_small_one() {
+        let (mut world, places) = gateway(100, &[BTC / 50; 2_000]);
+        world.unsigned.insert(Epoch(0));
+        (0..2).for_each(|_| assert!(matches!(world.withdraw(4 * BTC), Event::Accepted { .. })));
+        let (large, small) = ([(); 3].map(|()| world.request(4 * BTC)), world.request(1_000));
+        large.iter().for_each(|request| _ = places.ticket(name_of(request), true));
+        let [mut first, mut third, mut second] =
+            [0, 2, 1].map(|at| join(&places, &world, &large[at]).unwrap());
+        assert!(has_a_place(&mut first) && has_a_place(&mut join(&places, &world, &small).unwrap()));
+        drop(first);
+        assert!(has_a_place(&mut second) && !has_a_place(&mut third));
+    }
+
+    #[test]
+    fn a_quote_names_a_priority_only_behind_a_crowd() {
+        let (mut world, places) = gateway(1, &[BTC; 20]);
+        let request = world.request(1_000);
+        let needed = |accounts: std::ops::Range<u64>| {
+            for (ticket, account) in (0..700).zip(accounts.cycle()) {
+                let key = Key(std::array::from_fn(|at| account.to_be_bytes()[at % 8]));
+                let caller = ((key, request.id), oneshot::channel().0);
+                let line = &mut places.0.lock().lanes[Lane::Withdrawals as usize].0;
+                line.join(key, false, (Reverse(0), ticket, account), caller);
+            }
+            places.priority_needed()
+        };
+        assert_eq!([needed(0..1), needed(1..500), needed(500..700)], [0, 0, 1]);
+    }
+
+    #[test]
+    fn one_account_goes_at_the_pace_of_the_log_and_waits_while_that_stands_still() {
+        let (mut world, places) = gateway(1_000, &[BTC; 20]);
+        let requests = [(); 500].map(|()| world.request(1_000));
+        let mut line = Vec::from_iter(requests.iter().map(|request| join(&places, &world, request).unwrap()));
+        let mut passed = || line.iter_mut().map(has_a_place).filter(|has| *has).count();
+        assert!((90..100).contains(&passed()));
+        world.step_by(100);
+        places.fit(&world.state, &[]);
+        assert!((55..=60).contains(&passed()));
     }
 }

@@ -1,5 +1,6 @@
 """When a storm's requests may be deferred for lack of turns, by the planner's rules in docs/protocol.md."""
 
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -17,17 +18,20 @@ def have_the_planners_causes(f: Facts, brief: Brief) -> Evidence:
 
 def positions_with_two_unsigned_turns(f: Facts) -> dict[int, bool]:
     """A turn is unsigned from the block that plans it to the one in which the last of its payouts is signed or settled.
-    Each position comes with whether a batch, which has at most 165 inputs, could be too much for the queue there."""
+    Each position comes with whether the queue could be too long there, or a batch of 165 inputs too much for it."""
     ends = [(entry.position, entry.number) for entry in f.entries["signed"]]
     ends += [(event["position"], event["transaction"]["number"]) for event in f.happened["settled"]]
     end, turns = {number: position for position, number in sorted(ends, reverse=True)}, defaultdict(set)
-    inputs = defaultdict(list)
+    inputs, slow_from = defaultdict(list), len(f.uptime)
     for event in (event for event in f.happened["planned"] if event["transaction"]["purpose"] == "payout"):
         number, part = event["transaction"]["number"], event["transaction"]["part"] or {"index": 0}
         for position in range(event["position"], end.get(number, len(f.uptime)) + 1):
+            if position < len(f.uptime) and f.uptime[position] - f.uptime[event["position"]] >= 1000:
+                slow_from = min(slow_from, position)
             turns[position].add(number - part["index"])
             inputs[position].append(len(tx.inputs) if (tx := f.ours.get(event["transaction"]["txid"])) else 165)
-    return {at: len(inputs[at]) >= 12 or sum(inputs[at]) > 165 for at, unsigned in turns.items() if len(unsigned) >= 2}
+    crowded = (at for at, unsigned in turns.items() if len(unsigned) >= 2)
+    return {at: len(inputs[at]) >= (3 if at >= slow_from else 6) or sum(inputs[at]) > 165 for at in crowded}
 
 
 def positions_taken_by_parts(f: Facts) -> set[int]:
@@ -39,14 +43,15 @@ def positions_taken_by_parts(f: Facts) -> set[int]:
     for event in (event for event in f.happened["planned"] if event["transaction"]["part"]):
         start, last = event["position"], len(f.uptime) - 1
         signed = f.uptime[min(end.get(event["transaction"]["number"], last), last)]
-        rested = signed + min(2 * (signed - f.uptime[start]), 5000)
+        rested = signed + min(signed - f.uptime[start], 5000)
         found.update(at for at in range(start, last + 1) if f.uptime[at] <= rested)
     return found
 
 
 def backlogged_positions(f: Facts) -> set[int]:
-    """Those at whose end a payout older than `max_backlog_ms` had neither been broadcast nor settled. No run comes near
-    the other causes: 60,000 withdrawals that wait, eight blocks of payouts in flight, or a deep reorganisation."""
+    """Those at whose end a payout older than `max_backlog_ms` had neither been broadcast nor settled, and none had been
+    broadcast for as long. No run comes near the other causes:
+    60,000 withdrawals that wait, eight blocks of payouts in flight, or a deep reorganisation."""
     planned: dict[str, list[int]] = {}
     found: set[int] = set()
     for event in f.events:
@@ -54,8 +59,10 @@ def backlogged_positions(f: Facts) -> set[int]:
             planned[event["transaction"]["txid"]] = [event["position"], len(f.uptime)]
         elif event["type"] in ("broadcast", "settled") and (span := planned.get(event["transaction"]["txid"])):
             span[1] = min(span[1], event["position"])
+    broadcasts = [0, *sorted(event["position"] for event in f.happened["broadcast"])]
     for start, end in planned.values():
-        found.update(at for at in range(start, end) if f.uptime[at] - f.uptime[start] > f.params["max_backlog_ms"])
+        since = ((at, max(start, broadcasts[bisect_right(broadcasts, at) - 1])) for at in range(start, end))
+        found.update(at for at, last in since if f.uptime[at] - f.uptime[last] > f.params["max_backlog_ms"])
     return found
 
 

@@ -1,52 +1,71 @@
-//! How many withdrawals the signers' turns have room for. No rule depends on this: gateways hold the rest back, so that
-//! the queue of payouts stays about a turn long, and those that wait can still be put in a fair order.
+//! How long the queue of payouts may grow. The state bounds it by time, and gateways keep to a pace that leaves it nearly empty.
+//!
+//! Turns are a member's word. So both believe them only as far as the log's own count and ages of unsigned payouts allow.
 
 use super::{
     payout::{MAX_PACED_PAYOUTS, MAX_UNSIGNED_PAYOUTS, MAX_UNSIGNED_TURNS},
     turns::TROUBLE_MS,
 };
-use crate::State;
+use crate::{Key, State};
 
 /// What a withdrawal adds to a payout, with the usual mix of addresses.
 const PAYMENT_VBYTES: u64 = 35;
-/// Requests come this much before their turn needs them, since blocks are uneven.
-const SLACK_MS: u64 = 50;
-/// Time for which the signers have lacked a payout makes more room, up to this.
-const IDLE_MS: u64 = 130;
-
-/// Gateways hear of the queue a trip late. If they made up all of an error at once, it would swing (journal 195).
-fn damped(ms: u64) -> u64 {
-    ms * 2 / 5
-}
-
-/// What the signers can take, from all gateways together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Room {
-    /// How many withdrawals should be on their way to the log now.
-    pub places: u64,
-    /// How many are paid in a second, if every payout is full.
-    pub per_s: u64,
-}
+/// Beyond its own turn, a busy account's withdrawal may find this long a queue. A shorter one would defer honest bursts.
+const BUSY_QUEUE_MS: u64 = 500;
+/// The same for any other account's that needs a new batch.
+const QUEUE_MS: u64 = 2_000;
+/// Gateways hear of a queue a trip late. If they made it up in less than this and two turns, it would swing (journal 235).
+const MAKE_UP_MS: u64 = 500;
+/// The pace keeps between this many full payouts unsigned.
+const PACED_PAYOUTS: (u64, u64) = (4, MAX_UNSIGNED_PAYOUTS as u64 - 2);
 
 impl State {
-    /// The room for withdrawals that take `trip_ms` from a gateway until it has read their block.
-    pub fn room(&self, trip_ms: u64) -> Room {
-        let unsigned = Vec::from_iter(self.vault.unsigned_payouts().map(|flight| flight.planned.planned_at));
-        let (due, turn_ms, age_ms) = self.turns.forecast(unsigned.iter().copied());
-        let oldest_ms = unsigned.first().map_or(0, |at| self.uptime.since(*at));
-        let (turn_ms, age_ms) = (turn_ms.min(age_ms).max(1), age_ms.max(oldest_ms).max(trip_ms).max(1));
-        let (payout, count) = (self.params.max_vbytes() / PAYMENT_VBYTES, unsigned.len() as u64);
+    /// The time that the signers need for the unsigned payouts, a turn, and the log's age of a payout that is being signed.
+    fn queue_ms(&self) -> (u64, u64, u64) {
+        let (due, turn_ms, age_ms) =
+            self.turns.forecast(self.vault.unsigned_payouts().map(|flight| flight.planned.planned_at));
+        (due.since(self.uptime), turn_ms.min(age_ms), age_ms.max(self.oldest_unsigned_ms()))
+    }
 
-        // A trip's worth keeps the queue as it is, and it should be a turn long. The open batch is a part of it.
-        let batched = self.batched().count() as u64;
-        let queue_ms = (due + IDLE_MS).since(self.uptime) + batched * turn_ms / payout;
-        let lead_ms = (trip_ms + damped(IDLE_MS + SLACK_MS + turn_ms)).saturating_sub(damped(queue_ms));
-        let left = payout * count * (age_ms - trip_ms) / age_ms;
-        let by_count = |most: usize| (payout * (most as u64 + 1)).saturating_sub(left + batched);
-        // A member can overstate a turn. While the log itself shows prompt signatures, that is not believed. And a slow turn
-        // takes as long for an empty payout as for a full one, so the batch behind the usual two may always fill.
-        let least = by_count(if age_ms < TROUBLE_MS { MAX_PACED_PAYOUTS - 1 } else { MAX_UNSIGNED_TURNS });
-        let places = (payout * lead_ms / turn_ms).clamp(least, by_count(MAX_UNSIGNED_PAYOUTS));
-        Room { places, per_s: payout * 1_000 / turn_ms }
+    fn oldest_unsigned_ms(&self) -> u64 {
+        self.vault.unsigned_payouts().next().map_or(0, |flight| self.uptime.since(flight.planned.planned_at))
+    }
+
+    /// Whether the queue is too long for a withdrawal of this account, which `starts` a batch or joins one. That never lasts for
+    /// more than two turns after a payout, so a long queue shrinks while acceptance goes on.
+    pub(super) fn is_queue_too_long(&self, account: &Key, starts: bool) -> bool {
+        let is_busy = self.is_busy(account);
+        if !is_busy && !starts {
+            return false;
+        }
+        let count = self.vault.unsigned_payouts().filter(|flight| flight.planned.part.is_none()).count();
+        let (queue_ms, turn_ms, age_ms) = self.queue_ms();
+        let is_long = count >= if age_ms < TROUBLE_MS { MAX_PACED_PAYOUTS } else { MAX_UNSIGNED_TURNS + 1 }
+            && queue_ms > turn_ms + if is_busy { BUSY_QUEUE_MS } else { QUEUE_MS };
+        (is_long || is_busy && count >= MAX_UNSIGNED_PAYOUTS - 1)
+            && self.planner.last_close.is_some_and(|last| self.uptime.since(last) < 2 * turn_ms)
+    }
+
+    /// The time that the signers need for all that is accepted. No rule depends on it.
+    pub fn work_ms(&self) -> u64 {
+        self.queue_ms().0 + self.batched().count() as u64 * self.turns.usual_ms() / self.full_payout()
+    }
+
+    fn full_payout(&self) -> u64 {
+        self.params.max_vbytes() / PAYMENT_VBYTES
+    }
+
+    /// How many withdrawals a second all gateways together should pass on: seven eighths of what turns carry if the signers
+    /// have `wanted_ms` of work, and more or less if they have less or more. No rule depends on it.
+    pub fn pace(&self, wanted_ms: u64) -> u64 {
+        let (turn_ms, per_turn) = (self.turns.usual_ms().max(1), 1_000 * self.full_payout());
+        let span_ms = MAKE_UP_MS + 2 * turn_ms;
+        let by_turns =
+            per_turn * (span_ms * 7 / 8 + wanted_ms).saturating_sub(self.work_ms()) / (span_ms * turn_ms);
+        let (least, most) = PACED_PAYOUTS;
+        by_turns.clamp(
+            least * per_turn / self.queue_ms().2.max(1),
+            most * per_turn / self.oldest_unsigned_ms().max(1),
+        )
     }
 }

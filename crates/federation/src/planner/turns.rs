@@ -57,6 +57,10 @@ pub(crate) struct Turns {
     age_ms: u64,
     /// Until when no withdrawal is accepted that needs parts.
     rest_until: Uptime,
+    /// About the last sixteen turns together. One turn is too uneven to set the gateways' pace by.
+    sixteen_ms: u64,
+    /// When most members had last seen the ledger take a payout.
+    pub(crate) relayed_at: Uptime,
 }
 
 impl Turns {
@@ -77,7 +81,13 @@ impl Turns {
             _ => (3 * self.queued_ms + turn_ms).div_ceil(4).max(turn_ms / 2),
         };
         self.turn_ms = self.queued_ms.max(verdict_ms);
+        self.sixteen_ms =
+            (self.sixteen_ms * 15 / 16 + self.turn_ms).clamp(8 * self.turn_ms, 32 * self.turn_ms);
         self.age_ms = (3 * self.age_ms + MAX_MS.min(age_ms)) / 4;
+    }
+
+    pub(super) fn usual_ms(&self) -> u64 {
+        self.sixteen_ms / 16
     }
 
     /// Whether a payout of this age should have been signed, so that past turns say nothing of the present.
@@ -114,7 +124,7 @@ impl State {
     }
 
     /// The log has taken this payout's signatures. All that come after parts wait while those are signed. So if any did, parts
-    /// get only a third of the time.
+    /// get only half of the time.
     pub(crate) fn end_turn(&mut self, payout: &Planned, timing: Timing) {
         self.name_list(self.sharing(payout.signer).id, timing.list);
         if payout.part.is_none() {
@@ -125,7 +135,7 @@ impl State {
                 .flights_from(payout.number)
                 .any(|it| it.planned.is_payout() && it.planned.part.is_none())
         {
-            self.turns.rest_until = self.uptime + MAX_MS.min(2 * self.uptime.since(payout.planned_at));
+            self.turns.rest_until = self.uptime + MAX_MS.min(self.uptime.since(payout.planned_at));
         }
     }
 

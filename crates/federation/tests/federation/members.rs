@@ -387,7 +387,7 @@ impl World {
         self.step();
     }
 
-    fn post_as_everyone(&mut self, report: &Report) {
+    pub fn post_as_everyone(&mut self, report: &Report) {
         for member in 0..self.members.len() {
             if self.members[member].up && self.state.is_serving(&self.members[member].card.identity) {
                 self.say(member, Statement::Report(report.clone()));

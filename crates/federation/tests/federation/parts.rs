@@ -89,7 +89,7 @@ fn parts_queue_behind_ordinary_payouts_but_wait_for_other_parts() {
 }
 
 #[test]
-fn parts_that_have_held_others_up_leave_them_twice_as_long() {
+fn parts_that_have_held_others_up_leave_them_as_long() {
     for is_alone in [true, false] {
         let mut world = vault(125);
         world.unsigned.insert(federation::Epoch(0));
@@ -105,7 +105,7 @@ fn parts_that_have_held_others_up_leave_them_twice_as_long() {
         while let Some(Event::Deferred { reason: Deferral::AwaitingSignatures, .. }) = world.ask(&next) {
             deferred_until = world.state.uptime();
         }
-        let rest_ms = if is_alone { 0 } else { 2 * signed_at.since(planned_at) };
+        let rest_ms = if is_alone { 0 } else { signed_at.since(planned_at) };
         assert!(deferred_until <= signed_at + rest_ms && world.state.uptime() >= signed_at + rest_ms);
         assert_eq!(world.state.next_sequence().0, 3 - u64::from(is_alone));
     }

@@ -1,7 +1,8 @@
 //! What gateways ask the state before they pass a request on.
 
 use federation::{
-    Epoch, Event, Params, Request, RequestId, Statement, planner::Timing, withdrawals::Deferral,
+    Epoch, Event, Params, Request, RequestId, Statement, planner::Timing, settlement::Report,
+    withdrawals::Deferral,
 };
 
 use crate::{
@@ -61,64 +62,97 @@ fn an_id_is_judged_by_the_later_of_the_two_clocks() {
 }
 
 #[test]
-fn the_room_is_about_what_is_accepted_while_nothing_is_signed() {
+fn a_full_queue_is_shed_and_makes_no_request_doubtful() {
     let mut world = World::funded(Params::default(), &[BTC; 200]);
     world.unsigned.insert(Epoch(0));
-    let room = world.state.room(0).places;
-    let requests: Vec<_> = (0..room * 5 / 4).map(|_| world.request(10_000)).collect();
+    let requests: Vec<_> = (0..4_500).map(|_| world.request(10_000)).collect();
     requests.iter().for_each(|request| world.post(request));
     world.step();
-    let accepted = world.state.next_sequence().0;
-    assert!((room..room * 12 / 10).contains(&accepted), "{accepted} of {room}");
-    assert_eq!(world.state.room(0).places, 0);
     let last = requests.last().unwrap();
     assert_eq!(shed(&world, last), Some(Deferral::AwaitingSignatures));
-    assert!(world.state.would_accept(last), "a full queue does not make it doubtful");
+    assert!(world.state.would_accept(last));
 }
 
-#[test]
-fn the_room_follows_the_turns_but_prompt_signatures_outweigh_a_members_word() {
+/// A federation whose last payouts were each signed at this age, by a member that claims such turns. It signs no more by itself.
+fn with_turns(age_ms: u64, turn_ms: u16) -> World {
     let mut world = World::funded(Params { max_backlog_ms: 600_000, ..Params::default() }, &[BTC; 200]);
     world.publishes = false;
-    let mut pay = |age_ms, turn_ms| {
+    for _ in 0..40 {
         world.withdraw(10_000);
         world.wait(age_ms);
-        let planned = world.planned().last().unwrap().clone();
-        let (signatures, timing) =
-            (world.signatures(&planned).unwrap(), Timing { turn_ms, ..Timing::default() });
-        world.say(0, Statement::Signed { number: planned.number, signatures, timing });
+        sign_the_oldest(&mut world, Timing { turn_ms, ..Timing::default() });
         world.step();
-        world.state.room(500)
-    };
-    let brisk = [100; 20].map(|turn_ms| pay(500, turn_ms))[19];
-    assert!(brisk.per_s == 2_850 && (1_425..=1_800).contains(&brisk.places), "{brisk:?}");
-    let slow = [5_000; 20].map(|turn_ms| pay(500, turn_ms))[19];
-    assert!(slow.per_s > 400 && slow.places == 6 * 285, "{slow:?}");
-
-    world.withdraw(10_000);
-    world.wait(1_500);
-    assert!(world.state.room(500).places < 3 * 285, "the log shows that turns are slow");
+    }
+    world
 }
 
-/// Among liars a turn takes seconds, however few it pays.
+fn sign_the_oldest(world: &mut World, timing: Timing) {
+    let planned = world.state.vault().unsigned_payouts().next().unwrap().planned.clone();
+    let signatures = world.signatures(&planned).unwrap();
+    world.say(0, Statement::Signed { number: planned.number, signatures, timing });
+}
+
+/// One account asks this often in one block. Gives how many are accepted.
+fn flood(world: &mut World, count: usize) -> u64 {
+    let before = world.state.next_sequence();
+    for _ in 0..count {
+        let request = world.request(1_000);
+        world.post(&request);
+    }
+    world.step();
+    world.state.next_sequence().since(before)
+}
+
+fn unsigned(world: &World) -> usize {
+    world.state.vault().unsigned_payouts().count()
+}
+
 #[test]
-fn the_batch_behind_two_slow_payouts_may_still_fill() {
-    let mut world = World::funded(Params { max_backlog_ms: 600_000, ..Params::default() }, &[BTC; 200]);
+fn the_pace_follows_the_turns_and_falls_with_the_queue_but_prompt_signatures_outweigh_a_members_word() {
+    let mut world = with_turns(600, 100);
+    assert!((2_500..2_800).contains(&world.state.pace(0)), "{}", world.state.pace(0));
+    let idle = world.state.pace(0);
+    flood(&mut world, 700);
+    let work_ms = world.state.work_ms();
+    let paces = [0, work_ms].map(|wanted_ms| world.state.pace(wanted_ms));
+    assert!(
+        paces[0] < idle * 7 / 8 && paces[1] == idle,
+        "{paces:?} with {work_ms} ms of work, and {idle} with none"
+    );
+    let (lying, slow) = (with_turns(600, 5_000).state.pace(0), with_turns(4_000, 4_000).state.pace(0));
+    assert!(lying > 1_700 && (250..300).contains(&slow), "{lying} and {slow}");
+}
+
+#[test]
+fn a_busy_account_that_floods_the_log_builds_a_short_queue_which_others_still_join() {
+    for (age_ms, turn_ms, most) in [(600, 20, 11), (600, 100, 7), (600, 5_000, 6), (2_000, 900, 3)] {
+        let mut world = with_turns(age_ms, turn_ms);
+        let (secret, other) = world.stranger();
+        let transfer = world.transfer(other, BTC);
+        assert!(matches!(world.ask(&transfer), Some(Event::Transferred { .. })));
+        flood(&mut world, 4_500);
+        assert_eq!(unsigned(&world), most, "with turns of {turn_ms} ms");
+        let request = world.request(1_000);
+        assert_eq!(shed(&world, &request), Some(Deferral::AwaitingSignatures));
+        assert!(matches!(world.ask_as(&secret, &request), Some(Event::Accepted { .. })));
+    }
+}
+
+/// Twelve payouts were planned for quick turns, which then take 900 ms.
+#[test]
+fn acceptance_goes_on_while_a_long_queue_shrinks() {
+    let mut world = World::funded(Params { max_backlog_ms: 2_000, ..Params::default() }, &[BTC; 200]);
     world.publishes = false;
-    for _ in 0..6 {
-        world.withdraw(10_000);
-        world.wait(4_000);
-        let planned = world.planned().last().unwrap().clone();
-        let timing = Timing { total_ms: 4_000, turn_ms: 4_000, ..Timing::default() };
-        let signatures = world.signatures(&planned).unwrap();
-        world.say(0, Statement::Signed { number: planned.number, signatures, timing });
-        world.step();
+    flood(&mut world, 4_500);
+    let (mut idle_turns, mut lengths) = (0, Vec::new());
+    for _ in 0..20 {
+        world.wait(875);
+        let relayed = world.state.vault().unsigned_payouts().nth(1).unwrap().planned.number;
+        world.post_as_everyone(&Report { relayed, ..world.honest_report() });
+        sign_the_oldest(&mut world, Timing { total_ms: u16::MAX, turn_ms: 900, ..Timing::default() });
+        idle_turns = if flood(&mut world, 700) == 0 { idle_turns + 1 } else { 0 };
+        assert!(idle_turns <= 2, "acceptance has stopped, with queues of {lengths:?}");
+        lengths.push(unsigned(&world));
     }
-    for _ in 0..2 {
-        world.withdraw(10_000);
-        world.wait(400);
-    }
-    let room = world.state.room(200);
-    assert_eq!(world.state.vault().unsigned_payouts().count(), 2);
-    assert!((285..2 * 285).contains(&room.places), "{room:?}");
+    assert!(lengths[0] >= 10 && lengths[19] <= 6, "{lengths:?}");
 }

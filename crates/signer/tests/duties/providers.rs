@@ -201,7 +201,7 @@ fn soon_after_any_loss_a_turn_takes_one_way_between_the_nearest_two_that_are_lef
         load(&mut world, 10, 2_000);
         let (first, _) = (world.payouts().count(), load(&mut world, 20_000, 150));
         let taken = Vec::from_iter(world.payouts().skip(first).map(|it| world.taken[&it.txid]));
-        assert!(taken[8] - taken[4] <= 4 * ms(one_way_ms + 14), "provider {site}: {taken:?}");
+        assert!(taken[6] - taken[2] <= 4 * ms(one_way_ms + 14), "provider {site}: {taken:?}");
     }
 }
 
