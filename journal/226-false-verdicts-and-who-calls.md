@@ -8,7 +8,7 @@ Sound leaders were deposed in 2 of 8 starts of all nodes, and in 4 of 6 runs of 
 
 One such start has logs. The first replica began to vote 0.7 s after the others, who had rightly gone on without it. But a final block from before the restart made that count as a failure in office.
 
-**The first replica's probation is now 64 times as long as it was late, from 2 s to a minute.** It doubles with each further failure, unless it has led for an hour in between. One that has not been heard in this run has not failed, and one that was overdue with a block or a demand gets the whole minute.
+**The first replica's probation is now 64 times as long as it was late, from 2 s to a minute.** It doubles with each further failure, unless it has led for an hour in between. One that has not been heard in this run has not failed, and one that was overdue with a block or a demand gets the whole minute. To resign in mid-term now counts as a failure too: by reading the old rule, a liar could have done that every 3 s for good.
 
 | The first replica | Is back after |
 |---|---|

@@ -279,8 +279,9 @@ impl Lookout {
 
     fn end_term(&mut self, now: Instant) {
         let leader = &mut self.peers[leader_of(self.term, self.max_faulty)];
-        // One that was away all the time, or declines, has not failed in it.
-        if leader.is_heard_since(self.term_began) && leader.beat.leads_from <= self.term {
+        // One that was away all the time, or has declined from the start, has not failed in it.
+        let has_led = leader.beat.leads_from <= self.term || self.grew_at > self.term_began;
+        if leader.is_heard_since(self.term_began) && has_led {
             leader.failures = if now - self.term_began < PARDON_AFTER { leader.failures + 1 } else { 1 };
             leader.put_on_probation(if self.is_overdue { LONGEST_PROBATION } else { Duration::ZERO }, now);
         }

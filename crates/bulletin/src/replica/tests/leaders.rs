@@ -131,6 +131,19 @@ fn the_second_replica_gets_its_place_back_while_the_first_is_away() {
 }
 
 #[test]
+fn a_leader_that_keeps_resigning_gets_its_place_back_ever_later() {
+    play(0, Layout { replicas: 4, ..PROVIDERS }, async |world| {
+        world.rate = 0;
+        for _ in 0..100 {
+            let leads = world.leaders().pop() == Some(0);
+            world.fault(0, |it| it.lie = leads.then_some(Lie::Resigns));
+            world.run(ms(250)).await;
+        }
+        assert_eq!(world.leaders(), [0, 1].repeat(4));
+    });
+}
+
+#[test]
 fn a_first_replica_that_starts_after_the_others_has_not_failed() {
     play(0, PROVIDERS, async |world| {
         world.rate = 10;

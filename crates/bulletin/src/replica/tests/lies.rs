@@ -32,6 +32,8 @@ pub enum Lie {
     Sabotages,
     /// It only objects.
     Objects,
+    /// It says that it will lead no term.
+    Resigns,
     /// It sends its blocks to nobody.
     Withholds,
     /// It acts as if all others had vouched for whatever it holds.
@@ -78,6 +80,10 @@ impl Liars {
             (Some(Lie::Objects), _, BEATS) => {
                 let news = news();
                 News { beat: Beat { objections: u32::MAX, ..news.beat }, ..news }.to_bytes()
+            }
+            (Some(Lie::Resigns), _, BEATS) => {
+                let news = news();
+                News { beat: Beat { leads_from: u64::MAX, ..news.beat }, ..news }.to_bytes()
             }
             (Some(Lie::Sabotages), ..) | (Some(Lie::Withholds), _, BLOCKS) => return Vec::new(),
             (Some(Lie::Stuffs), _, BEATS) => {
