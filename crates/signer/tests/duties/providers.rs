@@ -216,7 +216,7 @@ fn members_that_leave_bring_no_third_site_into_a_turn() {
     let (first, _) = (world.payouts().count(), load(&mut world, 20_000, 150));
     let taken = Vec::from_iter(world.payouts().skip(first).map(|it| world.taken[&it.txid]));
     assert!(world.payouts().all(|it| it.signer == Epoch(0)));
-    assert!(taken[8] - taken[4] <= 4 * ms(55 + 14), "{taken:?}");
+    assert!(taken[6] - taken[2] <= 4 * ms(55 + 14), "{taken:?}");
 }
 
 /// It takes four payouts. Between the east and the west a turn is 35 ms, the node's 12, and two jobs.
