@@ -91,5 +91,6 @@ It added about 700 lines of Rust, where we had hoped for none. The judging that 
 
 - A link that adds under 500 ms names nobody, nor does one between two signers alone. A leader that is slow and yet within the lookout's patience is not named.
 - If over two thirds of the nodes are equally late, none is named, since the gateway cannot tell that from its own link.
-- A gateway sees the first two stages only of its own requests.
+- A gateway sees the first two stages only of its own requests, and of 131,072 at once. Beyond those it understates the wait.
+- The busiest accounts go by what the log has accepted, which covers all gateways and needs the account's signature. One whose requests are all turned away is not named.
 - For the first seconds of a flapping quorum, the verdict can still be "Unknown".

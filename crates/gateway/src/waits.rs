@@ -27,7 +27,7 @@ const SLOW_SECONDS: usize = 3;
 /// A request that was turned away is remembered for its client's next try for this long.
 const RETRY_WITHIN: Duration = Duration::from_secs(30);
 /// Further ones count from their acceptance.
-const MAX_ARRIVALS: usize = 1 << 15;
+const MAX_ARRIVALS: usize = 1 << 17;
 const BUSIEST: usize = 3;
 
 /// Kept in memory only. After a restart, the waits that have ended are those that the replay has brought back.

@@ -163,7 +163,7 @@ pub struct Member {
     #[serde(default)]
     pub trouble: Option<Trouble>,
     /// What makes it slow, if it is.
-    pub slow: Option<String>,
+    pub slow: Option<Slow>,
     /// What is most wrong with it, if anything.
     pub problem: Option<NodeProblem>,
     /// The retired epochs whose keys it has yet to hand on.
@@ -196,6 +196,21 @@ pub struct Member {
     pub signer_switch_off: SwitchOff,
     /// Why.
     pub signer_switch_off_reason: String,
+}
+
+/// What makes a node slow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Slow {
+    /// As a clause.
+    pub cause: String,
+    /// The longest recent delay, or at least so much.
+    pub delay_ms: u64,
+}
+
+impl std::fmt::Display for Slow {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} ({})", self.cause, crate::words::delay(self.delay_ms))
+    }
 }
 
 /// What is wrong with a signer or a replica, in words for an operator.
@@ -317,7 +332,7 @@ pub struct Replica {
     /// Whether it says that it votes, and has just seen the log grow, or would have but for slow replicas.
     pub voting: bool,
     /// What makes it slow, if it is.
-    pub slow: Option<String>,
+    pub slow: Option<Slow>,
     /// What is most wrong with it, if anything.
     pub problem: Option<NodeProblem>,
     /// How long this gateway has not seen it voting. It is 0 while it votes.

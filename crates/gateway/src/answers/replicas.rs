@@ -58,7 +58,7 @@ fn problem_of(
         _ if !voting && !waits_for.is_empty() => {
             problem(Severity::Warning, "not voting", format!("{idle}; waits for {}", waits_for.join(", ")))
         }
-        Some(why) => problem(Severity::Warning, "slow", why),
+        Some(why) => problem(Severity::Warning, "slow", why.to_string()),
         _ if !voting => problem(Severity::Warning, "not voting", idle),
         _ if no_link_to.is_empty() => None,
         _ => problem(Severity::Warning, "lacks links", format!("no link to {}", no_link_to.join(", "))),
@@ -189,7 +189,7 @@ fn replica(seen: &Seen, all: &[Seen]) -> Replica {
         provider: card.provider.clone(),
         reachable: *reachable,
         voting: *voting,
-        slow: slow::cause(*late, parts).filter(|_| *reachable).map(slow::describe),
+        slow: slow::cause(*late, &parts).filter(|_| *reachable),
         problem: None,
         idle_ms: if *voting { 0 } else { idle.as_millis() as u64 },
         waits_for: awaited.clone(),

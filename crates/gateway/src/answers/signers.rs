@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use client::api::{
     KeyMargin, NodeProblem,
     Severity::{Critical, Warning},
-    Trouble,
+    Slow, Trouble,
 };
 use federation::{Card, Epoch, Key, State, epochs::EpochRecord};
 use follower::roll_call::Roll;
@@ -18,6 +18,8 @@ use super::{problem, retired, slow};
 
 /// Tips differ by a block or two merely because reports are not made at the same moment.
 const TIP_SLACK_BLOCKS: u64 = 3;
+/// The roll call finds a member behind only after this long.
+const BEHIND_MS: u16 = 3_000;
 
 /// Every key that has not retired, oldest first.
 pub(crate) struct Signers {
@@ -39,7 +41,7 @@ pub(crate) struct Seat {
     name: String,
     pub trouble: Option<Trouble>,
     /// Why it is slow, if it is that and has no trouble.
-    pub slow: Option<String>,
+    pub slow: Option<Slow>,
     /// Whether it has just shown that it keeps up.
     is_running: bool,
     /// The seats that it says cannot ask it to sign, and those of them that have since shown that they run. The rest may have died.
@@ -69,7 +71,7 @@ impl Signers {
     }
 
     /// The names of those that are slow, with any key, and why.
-    pub fn slow(&self) -> impl Iterator<Item = (&String, &String)> {
+    pub fn slow(&self) -> impl Iterator<Item = (&String, &Slow)> {
         self.keys.iter().flat_map(|key| &key.seats).filter_map(|it| Some((&it.name, it.slow.as_ref()?)))
     }
 
@@ -99,7 +101,7 @@ impl Signers {
             (Some(Trouble::Unreached), _) => cannot_sign("its peers do not reach it"),
             (Some(Trouble::Ledger), _) => cannot_sign("its Bitcoin node is down, behind or on another chain"),
             (Some(Trouble::Other), _) => cannot_sign("its log says why"),
-            (_, Some(why)) => problem(Warning, "slow", why),
+            (_, Some(why)) => problem(Warning, "slow", why.to_string()),
             _ if self.roll.overdue.contains(identity) => problem(Warning, "not answering", ""),
             _ if !cut.is_empty() => problem(Warning, "lacks links", format!("no link from {cut}")),
             _ => problem(Warning, &format!("{lag} blocks behind"), "").filter(|_| lag > TIP_SLACK_BLOCKS),
@@ -244,9 +246,13 @@ impl Seat {
             () => is_unreached().then_some(Trouble::Unreached),
         };
         let [ledger_ms, disk_ms] = report.map(|it| it.delays()).unwrap_or_default();
-        let parts = [("its Bitcoin node is slow", ledger_ms), ("its disk is slow", disk_ms)];
-        let behind = || roll.behind.contains(&identity).then(|| "it is seconds behind the log".into());
-        let slow = slow::cause(roll.slow.get(&identity).copied(), parts).map(slow::describe).or_else(behind);
+        let lag_ms = BEHIND_MS * u16::from(roll.behind.contains(&identity));
+        let parts = [
+            ("its Bitcoin node is slow", ledger_ms),
+            ("its disk is slow", disk_ms),
+            ("it is seconds behind the log", lag_ms),
+        ];
+        let slow = slow::cause(roll.slow.get(&identity).copied(), &parts);
         let is_running = roll.running.contains(&identity) && slow.is_none();
         let slow = slow.filter(|_| trouble.is_none());
         Self { identity, name: card.name.clone(), trouble, slow, is_running, unlinked, cut }

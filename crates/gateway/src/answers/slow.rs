@@ -5,21 +5,19 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{
-    api::Replicas,
-    words::{delay, names},
+    api::{Replicas, Slow},
+    words::names,
 };
 
 use super::signers::{Signers, Standing};
 use crate::waits::Pace;
 
-/// What makes a node slow, each with the delay that has been seen, or 0. Stops hold up all else, so they come first.
-pub(super) fn cause(late: Option<Duration>, others: [(&'static str, u16); 2]) -> Option<(&'static str, u64)> {
-    let late = ("it keeps stopping, or its link is slow", late.map_or(0, |it| it.as_millis() as u64));
-    [late].into_iter().chain(others.map(|(what, ms)| (what, ms.into()))).find(|(_, ms)| *ms > 0)
-}
-
-pub(super) fn describe((what, ms): (&str, u64)) -> String {
-    format!("{what}, by up to {}", delay(ms))
+/// The first of these causes whose delay is not 0. Stops hold up all else, so they come before them.
+pub(super) fn cause(late: Option<Duration>, others: &[(&str, u16)]) -> Option<Slow> {
+    let late = late.map(|it| ("it keeps stopping, or its link is slow", it.as_millis() as u64));
+    let (cause, delay_ms) =
+        late.or(others.iter().find(|it| it.1 > 0).map(|&(cause, ms)| (cause, ms.into())))?;
+    Some(Slow { cause: cause.into(), delay_ms })
 }
 
 /// The message of the alarm `nodes_slow`. Nodes with one cause share a sentence.
@@ -28,13 +26,10 @@ pub(super) fn nodes(signers: &Signers, replicas: &Replicas) -> Option<String> {
     let replicas = replicas.items.iter().filter_map(|it| Some(("replicas", &it.name, it.slow.as_ref()?)));
     let mut alike = BTreeMap::<_, Vec<String>>::new();
     for (kind, name, why) in signers.chain(replicas) {
-        let group = alike.entry((kind, why.split(", by ").next())).or_default();
+        let group = alike.entry((kind, &why.cause)).or_default();
         group.extend(Some(name.clone()).filter(|it| !group.contains(it)));
     }
-    let say = |((kind, why), who): ((&str, Option<&str>), Vec<_>)| {
-        format!("Slow {kind}: {} ({}).", names(&who), why.unwrap_or_default())
-    };
-    super::sentences(alike.into_iter().map(say))
+    super::sentences(alike.iter().map(|((kind, why), who)| format!("Slow {kind}: {} ({why}).", names(who))))
 }
 
 /// Whether the others are too few to do without the slow nodes. Liars alone cannot make that so.

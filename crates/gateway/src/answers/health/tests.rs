@@ -92,7 +92,7 @@ fn whatever_turns_requests_away_shows_even_without_an_alarm() {
 fn slow_replicas_explain_a_lag_and_no_stall() {
     let limping = |it: &mut Evidence| {
         let b1 = serde_json::json!({
-            "name": "b1", "address": "", "reachable": true, "voting": true, "slow": "its disk is slow, by up to 2 s",
+            "name": "b1", "address": "", "reachable": true, "voting": true, "slow": {"cause": "its disk is slow", "delay_ms": 2000},
             "idle_ms": 0, "waits_for": [], "no_link_to": [], "switch_off": "no", "switch_off_reason": "",
         });
         (it.replicas.items, it.doubt.lags) = (vec![serde_json::from_value(b1).unwrap()], true);
