@@ -262,9 +262,9 @@ def play(stage: Stage, name: str, is_timed: bool) -> None:
                 compare("meanwhile")
             during = seen[since:]
         cleared_s = time_until(lambda it: it["level"] == "healthy", "Healthy")
-        steady = sum(bool(re.search(cause, it["health"]["cause"])) for it in during)
-        print(f"{name}: named after {named_s:.1f} s and in {steady} of {len(during)} later answers, cleared after {cleared_s:.1f} s", flush=True)
+        print(f"{name}: named after {named_s:.1f} s, and cleared after {cleared_s:.1f} s", flush=True)
         if is_timed:
+            assert all(re.search(cause, it["health"]["cause"]) for it in during), "the verdict flickers"
             said = {text for it in seen for text in [it["health"]["cause"], *(alarm["message"] for alarm in it["alarms"])]}
             print("\n".join(sorted({re.sub(r"\b\d[\d.]*", "N", f"    {text}")[:240] for text in said})))
             assert set(re.findall(r"\b[sbp]\d\b", " ".join(said))) <= set(scene.culprits.split())
