@@ -51,7 +51,7 @@ It also lets a distance age, over 32 to 64 pongs. On main a link keeps its quick
 | `e549c7d0`, with one list | 697, 680, 716 | 1,531, 1,073, 2,333 |
 | the lists and the patch | 693, 705, 705 | **3,923, 4,131, 4,003** |
 
-**We have not explained that,** and do not know whether the lists or the patch caused it. Measure it before the patch lands.
+**We have not explained that,** and do not know whether the lists or the patch caused it. [Entry 230](230-fewer-sessions.md) has since explained it, and landed all of the patch but the teams.
 
 Main did not show it on [122 machines](205-the-run-at-full-size.md), with the new gateway and log. Each figure is one run. The median signer lost 1% of its time or less, where entry 143's lost 5 to 13, so not all of the gain is ours.
 

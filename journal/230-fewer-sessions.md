@@ -52,6 +52,42 @@ We let each site's lead see blocks 70 ms sooner. That flatters the idea, since t
 
 That is 3 to 7% of the hard case's 900, and nothing of the rate. The far members' own finality and their way back remain. It needs a feed of notarized blocks, and a second state at each lead that can be rolled back. After a lost leader, when it would matter, those blocks are the ones that are dropped. **We did not build it.**
 
+## Processor time
+
+**A quarter less was not found.** The default case took 159, 160 and 155 s of the signers' time, against 156, 159 and 170 just before these changes, in turn on 32 quiet cores. Its wait was 146, 187 and 162 ms, against 147, 164 and 162. It has one site, and so one session for a payout.
+
+These are samples of 25 signers at five providers, over 10 s at 50 a second, on four vCPUs of an overloaded host. Each column is one run with 5,910 samples in all, so only the shares mean much.
+
+| Part | Before | After | By |
+|---|---|---|---|
+| Making answers, and checking signatures | 421 | 270 | fewer sessions |
+| Urgent links | 337 | 239 | those, and one write for all that has queued |
+| Drawing up reports | 154 | 61 | doing so every 100 ms, unless the chain or a flight has changed |
+| Measuring peers | 101 | 35 | doing so every 100 ms, for members that are not on call |
+| The rest of the duties' steps | 736 | 705 | |
+| Answering polls, and telling replicas of each block | 974 | 1,169 | |
+| Following the log, with its certificates | 1,516 | 1,666 | |
+
+An answer's floor is one multiplication, which was 153 of the 338 samples that answers took before. So all of a payout's arithmetic is under a twentieth of a signer's time, and no change to signing can save a quarter.
+
+**The largest lever that is left is the polls.** A member signed 4.6 answers for each block. By our reading, a gateway calls a poll late after 250 ms, which across regions on a busy host it often is, and then asks every replica twice a second. We did not change that.
+
+With 100 signers on one host and the east lost, six sessions and the joint writes took 406 and 423 s against 436, and the wait was 1,853 and 1,873 against 1,937, in one run each. The slowest requests were in the first 5 s, where a burst meets the ceremony and the start of the sweep, and spares are shed anyway. Key generation stays where [entry 151](151-where-a-signers-time-goes.md#key-generation) left it.
+
+## The cliffs
+
+Each is one run on four shared vCPUs, just before the gateways kept a pace.
+
+| Script | Result |
+|---|---|
+| A node that takes 5 s | 11 calls at once, none refused |
+| A tenth of the calls refused | a p99 of 0.12 s, as without |
+| Nodes that take 0.5 s | a p99 of 1.33 s |
+| Large withdrawals | small ones wait 104 ms for 101, and 709 in the p99. **A large one waits up to 19.5 s for its acceptance** |
+| 400,000 held deposits | a handover of 16 s for 14, and a wait of 219 ms for 141 |
+
+In the model a burst of 1,000 takes 287 ms, or 318 after steady load. As the east, the west, Europe, Asia or the south vanishes it takes 429, **591, 505,** 289 and **483,** against a target of 450. Payouts that are planned before a loss keep their list, and without the west its turn is the 85 ms from the east to Asia. No one list suits both near sites: of the 67 that are not early, 40 are in those two, and each loss needs 14 more from one further site.
+
 ## One list of suspects
 
 A member that stalls a session is now the last choice as one that refuses is, for 20 s that double. That replaces its slowest answer, which counted for two minutes, and the mark on each debt. The tests of poisoned sessions pass unchanged.
