@@ -19,6 +19,7 @@ use ledger::{
 use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
+    eventually,
     history::{Sighting, Submitted},
     lock,
 };
@@ -95,9 +96,9 @@ pub(super) async fn await_reports(nodes: &[(String, Sim)]) -> Result<Vec<String>
         {
             return Ok(Some(name.clone()));
         }
-        node.await_report()
-            .await
-            .with_context(|| format!("{name} does not reach the miner with its verdicts"))?;
+        // One that has just come back is swamped by its signers, and turns calls away.
+        let what = format!("{name} to reach the miner with its verdicts");
+        eventually(&what, async || Ok(node.await_report().await.ok())).await?;
         anyhow::Ok(None)
     };
     Ok(try_join_all(nodes.iter().map(gone)).await?.into_iter().flatten().collect())
