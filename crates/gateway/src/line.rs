@@ -273,6 +273,16 @@ mod tests {
         assert!((6..20).all(|it| next(&mut line) == Some((it, it))));
     }
 
+    #[test]
+    fn while_the_log_stands_still_light_accounts_borrow_half_a_second_and_a_busy_one_nothing() {
+        let passed = [1, 5_000].map(|accounts| {
+            let (mut line, mut pace) = (line(10_000, (0..5_000).map(|it| it % accounts)), Pace::default());
+            pace.advance(1_000, 3_000);
+            std::iter::from_fn(|| line.serve(pace.lends_below()).map(|(_, load)| pace.spend(load))).count()
+        });
+        assert_eq!(passed, [451, 1_951]);
+    }
+
     /// Five gateways, a pace of 3,000 a second and a trip of 450 ms. Each light request goes to `spread` of them, and each of a
     /// hundred bots' to one. Gives the most that the log carried in a second after the first two, the least, and the longest
     /// that a light request then waited.

@@ -12,10 +12,11 @@ const BORROWED_S: f64 = 0.5;
 const USUAL_WORK: (f64, f64) = (3.0, 350.0);
 /// The time over which the log's requests are counted.
 const LATELY_S: f64 = 1.0;
-/// A gateway counts as having passed on this many more. So one that was idle gets a share, and busy ones' shares draw level.
-const HEAD_START: f64 = 32.0;
+/// A gateway counts as having passed on this much of the pace more. So one that was idle gets a share, and busy ones' shares
+/// draw level. Each gateway after the first adds as much to what all pass on.
+const HEAD_START: f64 = 0.01;
 /// A few light requests that stood for thousands would make the pace swing.
-const MAX_LIGHT_WEIGHT: f64 = 8.0;
+const MAX_LIGHT_WEIGHT: f64 = 6.0;
 
 /// Whether a request is its account's only one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,8 +70,13 @@ impl Pace {
 
     fn weight(&self, load: Load) -> f64 {
         let (own, all) = self.lately[load as usize];
-        let weight = (all + HEAD_START) / (own + HEAD_START);
+        let weight = self.ratio(all, own);
         if load == Load::Light { weight.min(MAX_LIGHT_WEIGHT) } else { weight }
+    }
+
+    fn ratio(&self, all: f64, own: f64) -> f64 {
+        let head_start = (self.per_s * HEAD_START).max(1.0);
+        (all + head_start) / (own + head_start)
     }
 
     /// An account may borrow if it has fewer requests than this on their way. `None` if nobody needs to.
@@ -87,7 +93,7 @@ impl Pace {
     /// This gateway's part of something that all share.
     pub fn part_of(&self, whole: u64) -> u64 {
         let [(own_light, light), (own_busy, busy)] = self.lately;
-        (whole as f64 * (own_light + own_busy + HEAD_START) / (light + busy + HEAD_START)) as u64
+        (whole as f64 / self.ratio(light + busy, own_light + own_busy)) as u64
     }
 }
 

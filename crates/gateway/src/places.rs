@@ -21,6 +21,8 @@ const SOON_MS: u64 = 1_500;
 const MAX_RETRY_AFTER_S: u64 = 8;
 /// Between this many and twice as many tickets are remembered.
 const TICKETS: usize = 1 << 17;
+/// A line is short for moments while those that were told to come back are away, so a quote's priority falls only after this.
+const PRIORITY_LASTS_MS: u64 = 2_000;
 /// However much of the log others have had, a gateway has this many places.
 const LEAST_PLACES: u64 = 8;
 
@@ -75,6 +77,8 @@ struct Inner {
     /// The requests that have a place.
     passed_on: HashMap<(Key, RequestId), (Lane, Load)>,
     fitted: Uptime,
+    /// The priority that quotes name, and since when.
+    needed: (u8, Uptime),
 }
 
 type Caller = ((Key, RequestId), oneshot::Sender<()>);
@@ -98,6 +102,7 @@ impl Places {
             calls: 0,
             passed_on: HashMap::new(),
             fitted: Uptime(0),
+            needed: (0, Uptime(0)),
         }))
     }
 
@@ -107,7 +112,8 @@ impl Places {
         let ms = state.uptime().since(std::mem::replace(&mut inner.fitted, state.uptime()));
         events.iter().for_each(|event| inner.count(state, event));
         let wanted_ms = inner.lanes[Lane::Withdrawals as usize].1.wanted_work_ms(ms, state.work_ms());
-        let withdrawals = state.pace(wanted_ms).min(log_per_s - log_per_s / 16);
+        // What a crowd has borrowed waits at the replicas, where no priority passes it. A twelfth of the log lets that drain.
+        let withdrawals = state.pace(wanted_ms).min(log_per_s - log_per_s / 12);
         for lane in [Lane::Withdrawals, Lane::Transfers, Lane::Controls, Lane::Parts, Lane::Doubtful] {
             let per_s = match lane {
                 Lane::Withdrawals => withdrawals,
@@ -123,6 +129,7 @@ impl Places {
             line.places = if lane == Lane::Parts { 1 } else { places };
             inner.call(lane);
         }
+        inner.note_the_priority_needed();
     }
 
     /// Whether this request's signatures are known to be good.
@@ -162,12 +169,9 @@ impl Places {
         Ok(Place { places: self, lane, request, ticket, called })
     }
 
-    /// If a light account's withdrawal would wait for over a second, the least priority with which it would wait a quarter of that.
+    /// The priority that passes a crowd, or 0 if none waits.
     pub fn priority_needed(&self) -> u8 {
-        let (line, pace) = &self.0.lock().lanes[Lane::Withdrawals as usize];
-        let per_s = pace.own_per_s(Load::Light) as usize;
-        let to_pass = line.light().nth(per_s).and(line.light().nth(per_s / 4));
-        to_pass.map_or(0, |(Reverse(priority), ..)| priority + 1)
+        self.0.lock().needed.0
     }
 
     /// The requests that have a place or wait for one, apart from doubtful ones.
@@ -199,6 +203,17 @@ impl Inner {
         let (waiting, older) = line.ahead(&signer, ticket);
         let seconds = (older / per_s).saturating_sub(1).clamp(1, MAX_RETRY_AFTER_S);
         (waiting * 1_000 > SOON_MS * per_s).then_some(seconds as u16)
+    }
+
+    /// If a light account's withdrawal would wait for over a second, it is the least with which it would wait a quarter of that.
+    fn note_the_priority_needed(&mut self) {
+        let (line, pace) = &self.lanes[Lane::Withdrawals as usize];
+        let per_s = pace.own_per_s(Load::Light) as usize;
+        let to_pass = line.light().nth(per_s).and(line.light().nth(per_s / 4));
+        let needed = to_pass.map_or(0, |(Reverse(priority), ..)| priority + 1);
+        if needed >= self.needed.0 || self.fitted.since(self.needed.1) > PRIORITY_LASTS_MS {
+            self.needed = (needed, self.fitted);
+        }
     }
 
     /// Notes a request that the log has carried, whoever passed it on.
@@ -359,9 +374,18 @@ mod tests {
                 let line = &mut places.0.lock().lanes[Lane::Withdrawals as usize].0;
                 line.join(key, false, (Reverse(0), ticket, account), caller);
             }
+            places.0.lock().note_the_priority_needed();
             places.priority_needed()
         };
         assert_eq!([needed(0..1), needed(1..500), needed(500..700)], [0, 0, 1]);
+
+        places.0.lock().lanes[Lane::Withdrawals as usize].0 = Line::new(1);
+        let later = [1_000, 2_000].map(|ms| {
+            world.wait(ms);
+            places.fit(&world.state, &[]);
+            places.priority_needed()
+        });
+        assert_eq!(later, [1, 0]);
     }
 
     #[test]
@@ -370,7 +394,7 @@ mod tests {
         let requests = [(); 500].map(|()| world.request(1_000));
         let mut line = Vec::from_iter(requests.iter().map(|request| join(&places, &world, request).unwrap()));
         let mut passed = || line.iter_mut().map(has_a_place).filter(|has| *has).count();
-        assert!((90..100).contains(&passed()));
+        assert!((85..100).contains(&passed()));
         world.step_by(100);
         places.fit(&world.state, &[]);
         assert!((55..=60).contains(&passed()));
