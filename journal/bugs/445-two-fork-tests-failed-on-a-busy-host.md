@@ -16,7 +16,7 @@ It then failed twice in 37 runs on starved cores, waiting for the emptied replic
 
 - `Devnet::cut` for a while left out any signer whose `cut stop` named a doubt, so a false refusal passed. It now leaves out only those that its caller names, as `devnet cut --without` does.
 - Since batches of memos are held, `deposit_burst` pays one account in each transaction. For a while its 10,000 deposits reached about ten accounts. Each now has its own transaction and account.
-- The Python checkers believe `opening_tip` with no bound, the state machine's tests believe a forfeit's `refund`, and no checker in the lab knows `move_abandoned`.
+- The state machine's tests believe a forfeit's `refund`. The Python checkers now bound `opening_tip` by the members' reports, and know `move_abandoned`.
 
 **A third test,** `whether_an_account_is_unknown_does_not_depend_on_the_gateways_clock`, failed once beside other work. By reading, it demanded a block that the replicas had made final, but that the members need not have confirmed. It now waits until the other gateway shows that block.
 

@@ -75,12 +75,12 @@ export function drawSwitchOff({ operators, replicas, live }) {
 
 export function drawProviders({ members, replicas, live }) {
   if (!live) return show("providers", empty("Unknown: old data cannot show which nodes would be left."));
-  const row = ({ provider, outlasted, reason }) => {
+  const tile = ({ provider, outlasted, reason }) => {
     const names = (nodes) => nodes.filter((it) => it.provider === provider).map((it) => it.name);
     const hosted = [["Signers", names(members.items.filter((it) => it.epochs.length))], ["Replicas", names(replicas.items)]];
-    const verdict = outlasted === null ? ["idle", "unknown"] : outlasted ? ["good", "outlasted"] : ["warn", "not outlasted"];
+    const [tone, word] = outlasted === null ? ["idle", "unknown"] : outlasted ? ["good", "outlasted"] : ["warn", "not outlasted"];
     const lines = hosted.filter(([, all]) => all.length).map(([kind, all]) => h("small", `${kind}: ${some(all)}`));
-    return h("div.row", spread(h("b", provider ?? "(not named)"), pill(...verdict)), lines, h("small", reason));
+    return h(`div.tile.${tone}`, spread(h("b", provider ?? "(not named)"), h("small.state", word)), lines, h("small", reason));
   };
-  show("providers", members.providers.map(row));
+  show("providers", h("div.tiles.roomy", members.providers.map(tile)));
 }
