@@ -247,3 +247,6 @@ Each numbered file records one decision: the problem, the options with their fig
 | 227 | [The pace stays](227-the-pace-stays.md) | Rarer blocks cost real machines more than they spare one host. | Yes |
 | 228 | [Each encoding once](228-each-encoding-once.md) | What the log's crate has merged and deleted. | Yes |
 | 221 | [Restarts and snapshots at four million coins](221-restarts-and-snapshots.md) | Bytes count toward a snapshot, and held deposits lie in pages. | Yes |
+| 255 | [Providers on cards](255-providers.md) | A provider follows a card's address, so nothing stored changes. Each loss is outlasted, not outlasted or unknown. | Yes |
+| 256 | [Forecasting a handover](256-forecasting-a-handover.md) | The planner runs ahead on a copy of the state, against an imagined ledger. | Yes |
+| 257 | [Sizes of machines, and of the commands' code](257-sizes.md) | Counts for 16, 64 and 100 signers, and the operators' small faults. | Yes |

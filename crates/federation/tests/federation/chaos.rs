@@ -278,16 +278,18 @@ impl Chaos {
     }
 
     fn run(mut self) {
-        for _ in 0..150 {
+        for step in 1..=150 {
             self.happen();
+            // Anyone can have a gateway forecast any state.
+            if step % 75 == 0 {
+                self.world.state.forecast_rotation();
+            }
             if let Some(draw) = self.amendments
                 && self.world.rng.gen_ratio(1, 8)
             {
                 self.amend(draw);
             }
         }
-        // Anyone can have a gateway forecast any state.
-        self.world.state.forecast_rotation();
         self.heal();
         self.check_withdrawals();
         self.check_coins();
