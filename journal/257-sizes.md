@@ -30,7 +30,7 @@ The guide's figures for 100 are from [the hard case](205-tables/east-1.md) and [
 
 Every `--help` is the same as before. `log export --json` is now indented like the others.
 
-**It is not enough.** These took out about 310 lines, and providers and the forecast added about 530. The four crates have few repeats: `duplicates` finds only lists of options, and the API's types. Sharing those options through a generic struct would have made each command's types public. `chain`'s calls for mining and the nodes' `Config::new` serve only the lab, about 140 lines, but moving code there is no gain.
+**It is not enough.** These took out 264 lines, and providers and the forecast added 500. The four crates have few repeats: `duplicates` finds only lists of options, and the API's types. Sharing those options through a generic struct would have made each command's types public. `chain`'s calls for mining and the nodes' `Config::new` serve only the lab, about 140 lines, but moving code there is no gain.
 
 ## Small faults
 
