@@ -735,6 +735,32 @@ mod tests {
         assert!(reconcile(vec![Ok(offer(2, 100)), Ok(truth)], None).is_err());
     }
 
+    #[test]
+    fn a_priority_fee_is_signed_unasked_only_if_it_is_small_and_every_gateway_asks_for_it() {
+        let sat = Amount::from_sat;
+        let advice = |asked: [u64; 2], unanswered, bound: Option<u64>| {
+            let offers =
+                asked.map(|it| Ok((offer(1, 100).0, Quote { priority_fee: sat(it), ..offer(1, 100).1 })));
+            let (_, Quote { position, fee, max_fee, priority_fee, .. }) =
+                reconcile(offers.into(), None).unwrap();
+            let (lowest_fee, highest_fee, signed_priority_fee) = (fee, fee, Amount::ZERO);
+            let price = Price {
+                position,
+                fee: None,
+                lowest_fee,
+                highest_fee,
+                unanswered,
+                max_fee,
+                priority_fee,
+                signed_priority_fee,
+            };
+            price.advice(sat(50_000), bound.map(sat)).to_sat()
+        };
+        assert_eq!([advice([16_000, u64::MAX], 0, None), advice([16_000, 0], 0, None)], [16_000, 0]);
+        assert_eq!([advice([32_000; 2], 0, None), advice([1_000; 2], 1, None)], [0, 0]);
+        assert_eq!([1_200, 1_199].map(|bound| advice([1_000; 2], 0, Some(bound))), [1_000, 0]);
+    }
+
     #[tokio::test]
     async fn a_saved_request_is_not_sent_under_a_lower_bound_than_its_own() {
         let (folder, key) = (tempfile::tempdir().unwrap(), <AccountKey as keys::KeyFile>::generate());
