@@ -92,8 +92,26 @@ In the model a burst of 1,000 takes 287 ms, or 318 after steady load. As the eas
 
 A member that stalls a session is now the last choice as one that refuses is, for 20 s that double. That replaces its slowest answer, which counted for two minutes, and the mark on each debt. The tests of poisoned sessions pass unchanged.
 
+A term doubles for any relapse within ten minutes. So on noisy machines a few stalls can make an honest near member the last choice for longer than before. No test plays an hour of that.
+
 `TURN_WAIT` is gone. An answer that waits for its own node is refused after 5 s, as a call that waits for the log is, and the lead's timeout has long passed it over by then. `it_is_never_given_if_the_node_refuses_that` expected the refusal after 300 ms, and now expects silence until 5 s.
 
 **The probe at half a timeout stays.** No duty test misses it. But while spares are shed, it alone tells a lead who else is there, and without it a loss would cost one more round trip to the furthest member.
 
 **The signer is not smaller than the release's.** Turns, spares, slow members, the gate and the stamps each serve a case that a test shows, and we found no rule that replaces one of them.
+
+## A second reading of the log's changes
+
+A model that wrote none of [entries 225](225-a-lost-leaders-last-blocks.md) to 228 read them at `543ef293`, and ran nothing. It found no fault.
+
+| Files | Verdict |
+|---|---|
+| `lookout.rs` | Sound. A liar can say that it gives way, and then keep the term that was meant for an earlier replica. It is then a lying leader like any other. |
+| `liaison.rs`, `consensus.rs`, `proposer.rs` | Sound. A voter passes on only blocks that it has voted for, each once. |
+| `links.rs`, `network.rs`, `engine.rs`, `reader/` | Sound. |
+| `codec.rs`, `messages.rs` | Sound. Any byte but 0 reads as true, so that encoding must never be hashed or signed. |
+| `tests/net.rs`, `operating/founders.rs`, `machine.rs` | Stricter: a cut loses messages on their way, and the review is no longer repeated. |
+| `tests/leaders.rs`, `replicas.py` | New tests only. One planted bug moved to a new test, and its old one stays. |
+| `wire.rs`, `outbox.rs`, `peer_port.rs`, `journal.rs`, and later commits | Not read. |
+
+`soon_after_any_loss_a_turn_takes_one_way…` now times the third to the seventh payout of a rush, since the queue is shorter. Those are four turns under the same limit, so it is as strict.

@@ -11,3 +11,18 @@
 | Shut the gate only while this member computes for a payout | On a shared host it is the other members' work that the sweep gives way to. |
 | Open a gate that has long been shut | Across regions it is shut nearly always, also on a shared host at 50 a second. |
 | Go by the machine's idle time | In a container with a few of a large host's processors, the gate would never shut. |
+
+## On real machines
+
+One run of the run with a million coins, which also had the gateways' pace and the log's later changes, and signers without IFMA:
+
+| After the loss | Before | With the rule |
+|---|---|---|
+| coins swept a second | 5,000 to 6,000 | 7,900 to 11,800 |
+| the whole sweep over its limit; the target is 1.25 | 1.71, with four million coins | 1.37 |
+| payouts a second while it sweeps | 10.2 to 11.4 | **7.8 to 10** |
+| the same once it has ended | | 10.2 to 11 |
+
+**So turns have become longer while the sweep runs.** One member that must wait for turns was last for most sweeps and for the most payouts. It lost 27% of its time, and the busiest machine was 64% busy, so it was probably full. With exactly a threshold left, nothing can go round it, and another bound than two thirds would only trade turns against the sweep.
+
+The machine's work is averaged since the thread last looked, so the first 250 ms of a sweep that follows a quiet spell earn no stops. A hundred signers on one host have not been timed with the rule alone.
