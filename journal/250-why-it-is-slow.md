@@ -47,6 +47,12 @@ Once named, each stayed so in every answer for the next 15 s, and no sound node 
 - **A replica with a slow disk was "healthy" for two minutes,** and the test was at fault. `slow_syncs.c` slowed `fsync`, but a replica's journal writes with `RWF_DSYNC`. The outside checker's slow disks still miss those writes, since we left its workload as it was.
 - With a block a second, flapping signers raised `transaction_stuck`, which asks for a sponsor. Slow Bitcoin nodes raised `settlement_behind`, which named nobody and hid the alarm that did.
 
+## At 100 signers
+
+One gateway's answers were saved from a run across regions, with a provider lost, 2,000 withdrawals and a storm of 10,000 calls a second. It named the 33 lost signers and the two lost replicas, and no other. It did not name the one member that was slow only at sweeps.
+
+**Its figures were not the benchmark's:** a median of 1,191 ms in its typical second, and a p99 near 5 s, against 830 and 1,383. The benchmark times only its honest clients, and the gateway all that ask, the storm included. Part of that was our fault. A request that was turned away counted as waiting for three more seconds, even if it never came back, as junk does not. It now does so only once it has been tried again. That was not run again at this size.
+
 ## The dashboard's faults
 
 | Fault | Cause, and fix |

@@ -207,9 +207,10 @@ impl WaitHistory {
             return;
         }
         self.arrivals.retain(|_, it| now - it.turned_away.unwrap_or(now) < RETRY_WITHIN);
-        // A client that has not come back may have given up, so its request counts for a moment only.
+        // A client may have given up, so its request goes on waiting only for a moment, and only if it has come back before.
         let asking = self.arrivals.values().map(|it| (it, it.turned_away.unwrap_or(now)));
-        let asking = asking.filter(|(_, seen)| (now - *seen).as_secs() < 3).map(|(it, _)| it.sample(now));
+        let asking = asking.filter(|(_, seen)| (now - *seen).as_secs() < 3);
+        let asking = asking.map(|(it, seen)| it.sample(if it.last > it.first { now } else { seen }));
         let unpaid = self.waiting.values().map(|it| it.sample(time)).chain(asking);
         let overdue = Vec::from_iter(unpaid.filter(|it| self.is_overdue(it)));
 

@@ -73,11 +73,11 @@ fn waits_grow_while_no_block_comes_and_the_alarm_ends_after_them() {
 }
 
 #[test]
-fn a_request_that_is_refused_or_given_up_raises_no_alarm() {
+fn a_request_that_is_refused_or_given_up_counts_for_nothing() {
     let mut it = Clocked::new();
     let (refused, given_up) = (it.arrive(0, 0), it.arrive(1, 0));
     it.0.left(&refused, None);
     it.0.left(&given_up, Some(it.at(10)));
-    assert!((1..40).all(|second| !it.pace_after(second..second + 1).is_slow));
+    assert!((1..40).all(|second| it.pace_after(second..second + 1).wait.is_none()));
     assert!(it.0.arrivals.is_empty());
 }
