@@ -100,3 +100,17 @@ It added about 700 lines of Rust, where we had hoped for none. The judging that 
 - A gateway sees the first two stages only of its own requests, and of 131,072 at once. Beyond those it understates the wait.
 - The busiest accounts go by what the log has accepted, which covers all gateways and needs the account's signature. One whose requests are all turned away is not named.
 - For the first seconds of a flapping quorum, the verdict can still be "Unknown".
+- A request's arrival is noted before its signature is checked. So junk that is turned away and sent again raises the wait and names nobody, and a forged copy of a request can erase its arrival.
+- CI plays three cases, and waits for each verdict. It does not compare the figures or demand 15 s, and fails on a sound node's name only within the expected sentence, since a busy host can make any node truly slow.
+
+## A second reading of providers and the forecast
+
+By reading, and for `drain.rs` and the tests also against what they replaced. No changed test is milder.
+
+| Files | Verdict |
+|---|---|
+| `providers.rs`, `committee.rs`, `genesis.rs` | Sound. Old cards keep their bytes, and the signatures cover the provider |
+| `settlement/forecast.rs`, `grace.rs`, `seasoning.rs`, `drain.rs` | Sound. Only `drain.rs` changes the state that rules keep |
+| The gateway's `http/forecast.rs` | It kept a forecast without an end for the whole handover, and ran at full priority on anyone's call. A panic in it would end the gateway, and few states tested that. Its author has mended all three |
+| `preflight.rs`, `progress.rs`, `review.rs`, `renewal.rs`, `config/check.rs`, `books.rs`, and the options of `cli` | No fault found. The rest of those two commits that shortened the commands was not read |
+| `forecasts.rs`, `replacement.rs`, `archives.rs`, `bench/vault` | They assert figures. The check of `watch` allows 200 blocks between activation and the first call |

@@ -200,10 +200,9 @@ fn write_quorum(
 
 fn write_replicas(f: &mut fmt::Formatter<'_>, replicas: &Replicas) -> fmt::Result {
     writeln!(f, "\nREPLICA\tADDRESS\tPROBLEM")?;
-    replicas
-        .items
-        .iter()
-        .try_for_each(|it| writeln!(f, "{}\t{}\t{}", it.name, it.address, problem(it.problem.as_ref())))
+    replicas.items.iter().try_for_each(|it| {
+        writeln!(f, "{}\t{}\t{}", it.name, it.address, problem(it.problem.as_ref(), it.voting))
+    })
 }
 
 fn outlook(margin: i32, failure: &str) -> String {
@@ -218,12 +217,18 @@ fn write_member(f: &mut fmt::Formatter<'_>, member: &Member) -> fmt::Result {
         Vec::from_iter(member.bequeaths.iter().chain(&member.epochs).map(Epoch::to_string)).join(",");
     let tip = member.tip.map_or("-".into(), |tip| tip.to_string());
     let heard = member.last_report_age_ms.map_or("never".into(), |ms| format!("{} ago", span(ms)));
-    writeln!(f, "{}\t{epochs}\t{tip}\t{heard}\t{}", member.name, problem(member.problem.as_ref()))
+    writeln!(
+        f,
+        "{}\t{epochs}\t{tip}\t{heard}\t{}",
+        member.name,
+        problem(member.problem.as_ref(), member.able == member.epochs)
+    )
 }
 
-fn problem(it: Option<&NodeProblem>) -> String {
+/// A gateway of rules 4 names no problem, which must not pass for none.
+fn problem(it: Option<&NodeProblem>, works: bool) -> String {
     match it {
-        None => "-".into(),
+        None => if works { "-" } else { "NOT WORKING" }.into(),
         Some(NodeProblem { title, detail, .. }) if detail.is_empty() => title.clone(),
         Some(NodeProblem { title, detail, .. }) => format!("{title}: {detail}"),
     }

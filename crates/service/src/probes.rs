@@ -13,7 +13,10 @@ use axum::http::{StatusCode, header};
 use axum::routing::get;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use metrics_process::Collector;
-use tokio::{net::TcpListener, sync::watch};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, watch},
+};
 
 use crate::{http, stages};
 
@@ -134,8 +137,11 @@ impl Probes {
             }
         };
         let metrics = move || async move {
-            // It takes milliseconds, and this thread may carry requests or polls.
+            // It takes milliseconds, and this thread may carry requests or polls. Strangers may ask, so they take turns.
+            static TURN: Semaphore = Semaphore::const_new(1);
+            let turn = TURN.acquire().await;
             let text = tokio::task::spawn_blocking(move || {
+                let _turn = turn;
                 measure_process();
                 stages::catch_up();
                 RECORDER.render() + &more()
