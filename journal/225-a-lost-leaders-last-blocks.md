@@ -43,8 +43,13 @@ On 122 machines, one run of the hard case had a gap of **496 ms and waited 892,*
 
 Gateways already send each entry to the successor.
 
+## A voter that lacks entries
+
+While every vote is needed, such a voter stops the log for a round trip. On real machines at 3,500 entries a second, two voters each fetched about 120 times in six minutes, and most windows of 5 s had a gap of 200 to 345 ms. We take those for the same events, and do not know why the entries were late.
+
+A proposal carried at most 24 kB for each voter, since more would hold up the votes on a quiet link. **It may now carry twice the median of the last 12 blocks,** within the same share of the budget. So bursts and thin links are as before, and on the default budget it is at most 66 kB. In virtual time, at 2,400 entries a second that stop reaching a needed voter, the longest gap fell from 168 ms to under 75.
+
 ## What is left
 
 - **Without this rule, one run under a storm had a gap of 2,570 ms, which we cannot explain.** The west's first block had 294 kB and took about 1.5 s to get its five votes, so that term was given up too. Only the west's log was kept. In virtual time, with 3,000 entries a second that reach neither Asia nor the south, ten seeds gave gaps of 576 to 776 ms without the rule, and 463 to 465 with it. We guessed that a voter asks lost peers for a block, but sparing those changed nothing there.
 - A new term's second block still waits until the first has a quorum, which is 170 ms.
-- **While every vote is needed, a voter that lacks an entry stops the log for 200 to 345 ms.** At 3,500 entries a second, under a storm, two voters each fetched about 120 times in six minutes, and most windows of 5 s had such a gap. We take those for the same events, and do not know why the entries were missing: each replica had also refused 3,000 to 7,500. A proposal carries only 24 kB for each voter.

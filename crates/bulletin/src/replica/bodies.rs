@@ -148,6 +148,13 @@ impl Bodies {
         self.known.get(hash).cloned()
     }
 
+    /// The median size of the last blocks, which no burst moves.
+    pub fn usual_bytes(&self) -> usize {
+        let mut sizes = Vec::from_iter(self.by_height.values().rev().take(VIEWS_AHEAD as usize));
+        sizes.sort_unstable();
+        sizes.get(sizes.len() / 2).map_or(0, |it| **it)
+    }
+
     /// Says whether it is new.
     pub fn insert(&mut self, body: &Arc<Body>) -> bool {
         self.wanted.remove(&body.hash);

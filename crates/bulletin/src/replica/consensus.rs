@@ -132,7 +132,9 @@ impl Consensus {
     pub fn send_outline(&self, place: usize, block: &Hash) {
         let Some(body) = lock(&self.bodies).get(block) else { return };
         let pace = Duration::from_millis(self.node.config.timing().pace_ms);
-        let (inventory, mut left) = (lock(&self.inventory), carried_bytes(&self.node.cluster, pace));
+        let usual_bytes = lock(&self.bodies).usual_bytes();
+        let (inventory, mut left) =
+            (lock(&self.inventory), carried_bytes(&self.node.cluster, pace, usual_bytes));
         let outline = body.outline(|_, hash, bytes| {
             let carries = bytes <= left && !inventory.holds(place, hash);
             left -= if carries { bytes } else { 0 };

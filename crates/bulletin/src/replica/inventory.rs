@@ -26,10 +26,12 @@ const MAX_CARRIED_BYTES: usize = 24 << 10;
 /// This many entries are remembered of each replica, which is more than its queues hold.
 const REMEMBERED: usize = 1 << 17;
 
-/// What a proposal may carry for one voter, if they come at this pace.
-pub(super) fn carried_bytes(cluster: &Cluster, pace: Duration) -> usize {
+/// What a proposal may carry for one voter, if they come at this pace. A link that has lately been given blocks of `usual_bytes` is
+/// ready for twice that. Then a voter that its writers reach late holds up nothing, although the log may need its vote.
+pub(super) fn carried_bytes(cluster: &Cluster, pace: Duration, usual_bytes: usize) -> usize {
     let voters = cluster.replicas.len().saturating_sub(1).max(1);
-    (CARRIED_BUDGETS * cluster.bytes_in(pace) / voters).clamp(SMALL_BYTES, MAX_CARRIED_BYTES)
+    (CARRIED_BUDGETS * cluster.bytes_in(pace) / voters)
+        .clamp(SMALL_BYTES, MAX_CARRIED_BYTES.max(2 * usual_bytes))
 }
 
 pub(super) struct Inventory {

@@ -285,6 +285,26 @@ fn bulk_on_thin_links_delays_no_small_entry_and_makes_no_large_message() {
 }
 
 #[test]
+fn under_a_steady_load_a_needed_voter_that_writers_do_not_reach_holds_up_nothing() {
+    play(0, PROVIDERS, async |world| {
+        lose_provider(world, 1);
+        world.rate = 0;
+        world.run(ms(500)).await;
+        let mut longest_gap = async |to: &[usize]| {
+            let since = elapsed();
+            for _ in 0..40 {
+                (0..60).for_each(|_| world.write(0, 500, PAID, to.iter().copied()));
+                world.run(ms(25)).await;
+            }
+            world.longest_gap(since)
+        };
+        longest_gap(&[0, 2, 3, 4, 5]).await;
+        let gap = longest_gap(&[0, 2, 3, 5]).await;
+        assert!(gap < ms(75), "{gap:?}");
+    });
+}
+
+#[test]
 fn no_leader_keeps_an_entry_out_for_three_seconds() {
     for (lie, liars, leaders) in
         [(Lie::Censors, 2, &[0, 1, 2][..]), (Lie::Withholds, 2, &[0, 2]), (Lie::Dawdles, 1, &[0])]
