@@ -17,7 +17,7 @@ One such start has logs. The first replica began to vote 0.7 s after the others,
 | stops for a second, or is killed | a minute, as before |
 | stops for 400 ms every 3 s | not while that lasts |
 
-Replicas measure that lateness a few ms apart, so their probations end a second apart. The third replica then led in between, in 5 of 6 seeds. So a leader makes way only once those behind it do. A liar there can keep the first replica out, but does not get its place. A return costs a gap of 265 to 310 ms.
+Replicas measure that lateness a few ms apart, so their probations end a second apart. The third replica then led in between, in 5 of 6 seeds. So a leader makes way only once those behind it do. A liar there can keep the first replica out, or say that it gives way and then lead until it is deposed. A return costs a gap of 265 to 310 ms.
 
 **The same now holds for every replica before the leader.** In one run on real machines the east was lost, [the west's term failed](225-a-lost-leaders-last-blocks.md#what-is-left), and Europe led for good. [Entry 135](135-one-standing-leader.md#options-that-lost) had dropped that rule, since a stale refusal skipped the only honest leader. Here a replica makes way only for one before the present leader, and never while it is itself before that one.
 

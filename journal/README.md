@@ -246,6 +246,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 226 | [False verdicts, and who calls whom](226-false-verdicts-and-who-calls.md) | Probation follows lateness, patience learns from queues, and one of two replicas calls. | Yes |
 | 227 | [The pace stays](227-the-pace-stays.md) | Rarer blocks cost real machines more than they spare one host. | Yes |
 | 228 | [Each encoding once](228-each-encoding-once.md) | What the log's crate has merged and deleted. | Yes |
+| 229 | [A second reading of signing](229-a-second-reading-of-signing.md) | No fault, and two remarks on speed. | |
 | 221 | [Restarts and snapshots at four million coins](221-restarts-and-snapshots.md) | Bytes count toward a snapshot, and held deposits lie in pages. | Yes |
 | 255 | [Providers on cards](255-providers.md) | A provider follows a card's address, so nothing stored changes. Each loss is outlasted, not outlasted or unknown. | Yes |
 | 256 | [Forecasting a handover](256-forecasting-a-handover.md) | The planner runs ahead on a copy of the state, against an imagined ledger. | Yes |
