@@ -49,6 +49,8 @@ While every vote is needed, such a voter stops the log for a round trip. On real
 
 A proposal carried at most 24 kB for each voter, since more would hold up the votes on a quiet link. **It may now carry twice the median of the last 12 blocks,** within the same share of the budget. So bursts and thin links are as before, and on the default budget it is at most 66 kB. In virtual time, at 2,400 entries a second that stop reaching a needed voter, the longest gap fell from 168 ms to under 75.
 
+On real machines under a storm, in one run each, the five that were left fetched **9 to 20 times with this, and 31 to 219 without.** Other gaps than the loss's were then at most 247 ms. **The loss's own was 586,** so under a storm it still misses 500.
+
 ## What is left
 
 - **Without this rule, one run under a storm had a gap of 2,570 ms, which we cannot explain.** The west's first block had 294 kB and took about 1.5 s to get its five votes, so that term was given up too. Only the west's log was kept. In virtual time, with 3,000 entries a second that reach neither Asia nor the south, ten seeds gave gaps of 576 to 776 ms without the rule, and 463 to 465 with it. We guessed that a voter asks lost peers for a block, but sparing those changed nothing there.
