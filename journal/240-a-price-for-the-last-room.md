@@ -44,7 +44,7 @@ Every run accepted 183,000 to 191,000 in the hour. The posted price looks worse 
 
 † By arithmetic. To keep out a client that pays 16,000 sat takes 250 BTC an hour, where it took 16.
 
-The second that is left is the queue of a full log. One quote in 150 came while a line was short, named no fee, and that request waited 27 s.
+The second that is left is the queue of a full log. One quote in 150 came while a line was short, named no fee, and that request waited 27 s. At `270efe6d` the medians were 1.26 and 1.23 s, and the longest wait with a fee 1.39 s.
 
 `full_backlog.py` waits for a quote to say `overloaded`, which one account can no longer cause, so it never ends. `full_backlog_2.py` waits until that account itself is stopped, probes while it still sends, and judges all three kinds. It holds, before this change and after: the account was stopped at 220,862 withdrawals, and others were then acknowledged within 55 ms.
 `starved_sweep.py` retires the key after 31 blocks against 17. It was 28 before, and its one account has the same limit as then. Each is one run.
@@ -63,3 +63,17 @@ The second that is left is the queue of a full log. One quote in 150 came while 
 - A crowd that keeps the backlog at fifteen sixteenths pays nothing extra, and holds busy accounts to the moments after each block.
 - A quote does not know who asks, so it names no fee for a busy account. It names none for a line of transfers.
 - The outside checker knows neither priority fees nor payouts above the maximum, and none of its profiles has them. The harness and the audit know both.
+
+## A second reading of the gateways' pace
+
+This is of `270efe6d`, by reading and by the scripts above. **We found no loss, wrong answer or panic.** P4's worst case is still twelve turns and a batch.
+
+| File | Verdict |
+|---|---|
+| `room.rs`, `turns.rs`, `payout.rs`, `withdrawals.rs` | Sound, and as the protocol says. A member that understates turns switches the bound by time off, and leaves the one by count |
+| `pace.rs`, `line.rs` | Sound. We did not judge their constants |
+| `places.rs` | A doubtful request had its priority too, which it never pays. So each account could head that line once for nothing |
+| `submit.rs` | A request that is turned away unchecked gets a ticket. So while a line is full, 262,144 forgeries make everyone lose their place |
+| `providers.rs`, `parts.rs` | As strict. The first has the same length and limit, sooner after the loss |
+| `shedding.rs` | As strict, but the test that guarded `chaos full` with seed 42 is gone, and its heir checks only the pace |
+| `conformance/deferrals.py` | Stricter for `overloaded` and for rests. **Milder than the rule** for `awaiting_signatures`: it excuses any account at six payouts, and at three once any payout has taken a second |
