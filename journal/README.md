@@ -252,3 +252,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 255 | [Providers on cards](255-providers.md) | A provider follows a card's address, so nothing stored changes. Each loss is outlasted, not outlasted or unknown. | Yes |
 | 256 | [Forecasting a handover](256-forecasting-a-handover.md) | The planner runs ahead on a copy of the state, against an imagined ledger. | Yes |
 | 257 | [Sizes of machines, and of the commands' code](257-sizes.md) | Counts for 16, 64 and 100 signers, and the operators' small faults. | Yes |
+| 258 | [A second reading of the verdicts on slowness](258-a-second-reading-of-slowness.md) | No test is milder. Two faults are mended, and the rest are listed. | Yes |
