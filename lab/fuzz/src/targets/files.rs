@@ -22,8 +22,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let cards: Vec<_> = world.members[..4].iter().map(|member| member.card.clone()).collect();
     let (balances, list) =
         BalancesFile::encode("b", vec![(Key([1; 32]), sats(5)), (Key([2; 32]), sats(7))]).unwrap();
-    let replica =
-        Replica { name: "b1".into(), key: [1; 32], peer_address: "p:1".into(), client_address: "c:1".into(), provider: None };
+    let replica = Replica {
+        name: "b1".into(),
+        key: [1; 32],
+        peer_address: "p:1".into(),
+        client_address: "c:1".into(),
+        provider: None,
+    };
     let charter = Charter {
         rules: federation::RULES,
         network: bitcoin::Network::Regtest,
