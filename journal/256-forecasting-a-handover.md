@@ -20,4 +20,15 @@ The imagined ledger takes payouts first, at the pace of those in flight and up t
 - Seeds 28 and 29 cost five times their forecasts. Their random blocks had put the market's step after the vote, so the scenario now steps earlier. **A forecast does not foresee fees.**
 - In seed 28, 99% of the coins took 54 blocks for 7. Young coins were just over 1% of all, and we had spread them over `seasoning_blocks` to guess the unsettled ones. We now repeat the last blocks. Near 1% that figure will always be a cliff.
 
-On real processes, with five of seven members and 40 sat/vB, `vote` forecast 30 blocks and 8,434,382 sat. It took 30 or 31, and 8,435,565.
+We then played seeds 101 to 160 once each, and changed nothing. **In 58 of the 60, all four figures were within a quarter.**
+
+| Figure | Within a quarter | Worst of those | The miss |
+|---|---|---|---|
+| Blocks until 99% of the value has moved | 59 | 18% | Seed 113: 12 forecast, 8 played |
+| Blocks until 99% of the coins have | 59 | 13% | Seed 160: 8 forecast, 47 played |
+| Blocks until retirement | 60 | 5% | |
+| Cost | 60 | 9% | |
+
+We traced neither miss. Seed 113 had a million withdrawals, whose payouts may have spent old coins. Seed 160 looks like the cliff at 1%. In 14 seeds the old key lasted 1,008 blocks, as forecast. In 11, some requests were refused.
+
+On real processes, with five of seven members and 40 sat/vB, `vote` forecast 30 blocks and 8,434,382 sat. It took 30 or 31, and 8,435,565. When we raised the market to 900 sat/vB after another forecast, `watch` counted the blocks that it was late.
