@@ -77,3 +77,5 @@ This is of `270efe6d`, by reading and by the scripts above. **We found no loss, 
 | `providers.rs`, `parts.rs` | As strict. The first has the same length and limit, sooner after the loss |
 | `shedding.rs` | As strict, but the test that guarded `chaos full` with seed 42 is gone, and its heir checks only the pace |
 | `conformance/deferrals.py` | Stricter for `overloaded` and for rests. **Milder than the rule** for `awaiting_signatures`: it excuses any account at six payouts, and at three once any payout has taken a second |
+
+Its author has since mended the first and the last of these, listed the tickets in SECURITY.md, and says that CI plays seed 42.

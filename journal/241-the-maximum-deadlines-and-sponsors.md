@@ -43,6 +43,8 @@ A sweep was raised once, and a payout never, while the estimate called their fee
 
 **Our first rule was wrong,** and five tests of the signers' outages caught it. It counted empty blocks, and those from before the payout reached the mempool. It now counts only blocks that the sponsor has seen go by while half a block waited. Miners who censor us, or a node that relays nothing, can so take a sponsor to the maximum, as a spike could.
 
+**Left,** from a second reading: the three blocks start again whenever the rate changes. So while the estimate is wrong, a stranger that replaces its own child every other block keeps a payout from being doubled. Starting again only after a rise of an eighth should mend that.
+
 `bench vault --scenario outbid` gives the same figures as before. The script of a sponsor's own child (`p1`) holds: its payout is mined 3 blocks after the last rise.
 
 ## Tests
