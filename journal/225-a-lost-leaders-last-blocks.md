@@ -49,7 +49,7 @@ While every vote is needed, such a voter stops the log for a round trip. On real
 
 A proposal carried at most 24 kB for each voter, since more would hold up the votes on a quiet link. **It may now carry twice the median of the last 12 blocks,** within the same share of the budget. So bursts and thin links are as before, and on the default budget it is at most 66 kB. In virtual time, at 2,400 entries a second that stop reaching a needed voter, the longest gap fell from 168 ms to under 75.
 
-On real machines under a storm, in one run each, the five that were left fetched **9 to 20 times with this, and 31 to 219 without.** Other gaps than the loss's were then at most 247 ms. **The loss's own was 586,** so under a storm it still misses 500.
+On real machines under a storm, in one run each, the five that were left fetched **9 to 20 times with this, and 31 to 219 without.** Other gaps than the loss's were then at most 247 ms. **The loss's own was 586,** so under a storm it still misses 500. The west's first block had 234 kB and took 422 ms in place of 265, which would fit one fetch.
 
 ## What is left
 

@@ -29,6 +29,23 @@ The worst window is the one in which the sweep begins. The slowest 1% spent 550 
 
 Stages of under 3 ms are left out. **So the log's pace does not set the default case's wait.** That is the batch's 85 ms, and then signers that are busy with the sweep. Rarer polls cost each read 3 ms, and their gain is within the noise.
 
+## In turn with rotating leaders
+
+`87db655c` against `fa04af96`, on 32 quiet vCPUs, with three seeds and without `--timings`. Both had batches of 85 ms. All runs were correct, and refused nothing. The new code also has that day's other changes.
+
+| | The wait, ms | Median | Sweep, s | The nodes' CPU, s |
+|---|---|---|---|---|
+| 100 signers at providers, the east lost: old | 1,393; 1,296; 1,235 | 796; 743; 713 | 13.2; 12.4; 13.1 | 934; 803; 825 |
+| new | **1,961; 2,283; 1,792** | 653; 697; 675 | 14.2; 14.0; 14.9 | 899; 876; 907 |
+| no options: old | 144; 137; 138 | 74; 75; 70 | 3.1; 3.1; 3.0 | 369; 367; 371 |
+| new | **142; 154; 141** | 74; 71; 68 | 3.0; 2.8; 2.8 | 339; 324; 336 |
+
+**The first row is still worse than with rotating leaders, by half, and twice its target.** Whole runs now take about as much processor time as they did, so what stands in the way is the peak as the sweep begins. The leader changed once in each span, and we did not record whether that was at the loss or before it. So [the new patience](226-false-verdicts-and-who-calls.md#on-a-full-host) is not shown on a full host. In the first run the west lost its place too, 22 s later, when the east may have been coming back.
+
+The default case's median run is 4 ms slower, which is within the old code's range.
+
+What is left to try: start the sweep gradually, or space blocks by the replicas' own lateness, so that only a full host pays for that.
+
 ## A segment's end
 
 [Entry 181](181-links-that-outlast-a-segment.md) had only a crowded host, and a median of 214 ms. With its command on a quiet one, four ends took **181, 185, 187 and 198 ms,** against a target of 200. The first proposal came after 25 to 41 ms, and the rest is one round of votes. Nothing was changed for it.
