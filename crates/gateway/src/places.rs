@@ -58,9 +58,14 @@ pub(crate) fn name(request: &Request, signature: &Signature, further: &[u8]) -> 
     threshold::tagged_hash("ticket", &[&request.message(&Digest::default()).0, signature.as_ref(), further])
 }
 
-/// An account could spoil its own requests, and head the line for nothing. So one with a refusal since it last paid has none.
-fn priority(state: &State, request: &Request) -> Reverse<u8> {
-    Reverse(if state.accounts().refusals(&request.signer()) == 0 { request.priority() } else { 0 })
+/// An account could spoil its own requests, and head the line for nothing. So one with a refusal since it last paid has none,
+/// and nor has a request that would not be charged.
+fn priority(state: &State, request: &Request, lane: Lane) -> Reverse<u8> {
+    Reverse(if lane != Lane::Doubtful && state.accounts().refusals(&request.signer()) == 0 {
+        request.priority()
+    } else {
+        0
+    })
 }
 
 pub(crate) struct Places(Mutex<Inner>);
@@ -147,7 +152,7 @@ impl Places {
     pub fn retry_after_s(&self, state: &State, request: &Request, name: &Name) -> Option<u16> {
         let (lane, inner) = (Lane::by_kind(state, request), self.0.lock());
         let number = inner.find(name).map_or(inner.issued + 1, |(number, _)| number);
-        inner.retry_after_s(lane, request, (priority(state, request), number, 0))
+        inner.retry_after_s(lane, request, (priority(state, request, lane), number, 0))
     }
 
     /// Puts a well-signed request in line, by its ticket, or says after how many seconds it should come back.
@@ -160,7 +165,7 @@ impl Places {
         let has_refusals = state.accounts().refusals(&request.signer()) > 0;
         let inner = &mut *self.0.lock();
         inner.calls += 1;
-        let ticket = (priority(state, request), ticket, inner.calls);
+        let ticket = (priority(state, request, lane), ticket, inner.calls);
         inner.retry_after_s(lane, request, ticket).map_or(Ok(()), Err)?;
         let (caller, called) = oneshot::channel();
         let caller = ((request.account, request.id), caller);
@@ -265,7 +270,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::world::{BTC, World};
+    use crate::world::{BTC, World, sats};
 
     /// A gateway with this many places, and a log that carries 640 requests a second.
     fn gateway(limit: usize, coins: &[u64]) -> (World, Places) {
@@ -361,6 +366,19 @@ mod tests {
         assert!(has_a_place(&mut first) && has_a_place(&mut join(&places, &world, &small).unwrap()));
         drop(first);
         assert!(has_a_place(&mut second) && !has_a_place(&mut third));
+    }
+
+    #[test]
+    fn a_priority_counts_only_if_it_would_be_charged_and_its_account_has_no_refusal() {
+        let (mut world, places) = gateway(1, &[BTC; 20]);
+        let priority_of = |world: &mut World, amount| {
+            let terms = Some(Terms { priority_fee: sats(1_000), ..Terms::default() }.into());
+            let request = Request { terms, max_fee: Some(sats(100_000)), ..world.request(amount) };
+            join(&places, world, &request).unwrap().ticket.0.0
+        };
+        assert_eq!([1_000, 1_000 * BTC].map(|amount| priority_of(&mut world, amount)), [1, 0]);
+        assert!(matches!(world.withdraw(1_000 * BTC), Event::Refused { .. }));
+        assert_eq!(priority_of(&mut world, 1_000), 0);
     }
 
     #[test]
