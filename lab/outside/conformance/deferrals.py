@@ -16,23 +16,23 @@ def have_the_planners_causes(f: Facts, brief: Brief) -> Evidence:
     yield from full_queues(f, brief)
 
 
-def positions_with_two_unsigned_turns(f: Facts, most: int) -> dict[int, bool]:
+def positions_with_two_unsigned_turns(f: Facts) -> dict[int, bool]:
     """A turn is unsigned from the block that plans it to the one in which the last of its payouts is signed or settled.
-    Each position comes with whether `most` payouts are unsigned there, or 3 since signing was first slow, or a batch of 165
-    inputs could be too much for the queue."""
+    Each position comes with whether 11 payouts or more than five full ones are unsigned there,
+    or a batch of 165 inputs could be too much for the queue."""
     ends = [(entry.position, entry.number) for entry in f.entries["signed"]]
     ends += [(event["position"], event["transaction"]["number"]) for event in f.happened["settled"]]
     end, turns = {number: position for position, number in sorted(ends, reverse=True)}, defaultdict(set)
-    inputs, slow_from = defaultdict(list), len(f.uptime)
+    inputs, vbytes = defaultdict(list), Counter[int]()
     for event in (event for event in f.happened["planned"] if event["transaction"]["purpose"] == "payout"):
         number, part = event["transaction"]["number"], event["transaction"]["part"] or {"index": 0}
         for position in range(event["position"], end.get(number, len(f.uptime)) + 1):
-            if position < len(f.uptime) and f.uptime[position] - f.uptime[event["position"]] >= 1000:
-                slow_from = min(slow_from, position)
+            vbytes[position] += event["transaction"]["vbytes"]
             turns[position].add(number - part["index"])
             inputs[position].append(len(tx.inputs) if (tx := f.ours.get(event["transaction"]["txid"])) else 165)
     crowded = (at for at, unsigned in turns.items() if len(unsigned) >= 2)
-    return {at: len(inputs[at]) >= (3 if at >= slow_from else most) or sum(inputs[at]) > 165 for at in crowded}
+    free = 5 * min(10_000, f.params["block_vbytes"] // 2)
+    return {at: len(inputs[at]) >= 11 or vbytes[at] > free or sum(inputs[at]) > 165 for at in crowded}
 
 
 def positions_taken_by_parts(f: Facts) -> set[int]:
@@ -79,12 +79,10 @@ def overloads(f: Facts, brief: Brief) -> Evidence:
 def full_queues(f: Facts, brief: Brief) -> Evidence:
     deferred = [(event["reason"], event) for event in f.happened["deferred"]]
     deferred += [(row["body"]["code"], brief(row)) for row in f.rows["answer"] if row["status"] == 503]
-    crowded_for_any, crowded_for_busy = (positions_with_two_unsigned_turns(f, most) for most in (12, 6))
-    taken, withdrawals = positions_taken_by_parts(f), Counter(it["request"]["account"] for it in f.happened["accepted"])
+    crowded, taken = positions_with_two_unsigned_turns(f), positions_taken_by_parts(f)
     in_parts = min((it["request"]["amount"] for it in f.happened["accepted"] if it.get("parts", 1) > 1), default=NEVER)
     for shown in (shown for reason, shown in deferred if reason == "awaiting_signatures"):
         last = shown.get("body", shown)["position"]
         span = range(f.shown.at(shown["sent"] - 5000) if "body" in shown else last, last + 1)
         request = f.requests[shown["request"]] if "body" in shown else shown["request"]
-        crowded = crowded_for_busy if withdrawals[request["account"]] >= 8 else crowded_for_any
         yield any(crowded.get(at) or (request["amount"] >= in_parts and at in taken) for at in span), shown

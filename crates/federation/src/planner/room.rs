@@ -2,14 +2,13 @@
 //!
 //! Turns are a member's word. So both believe them only as far as the log's own count and ages of unsigned payouts allow.
 
-use super::{
-    payout::{MAX_PACED_PAYOUTS, MAX_UNSIGNED_PAYOUTS, MAX_UNSIGNED_TURNS},
-    turns::TROUBLE_MS,
-};
+use super::payout::MAX_UNSIGNED_PAYOUTS;
 use crate::{Key, State};
 
 /// What a withdrawal adds to a payout, with the usual mix of addresses.
 const PAYMENT_VBYTES: u64 = 35;
+/// This many full payouts may always queue. Else a burst that meets slow turns is deferred, though it would lengthen no queue.
+const FREE_PAYOUTS: u64 = 5;
 /// Beyond its own turn, a busy account's withdrawal may find this long a queue. A shorter one would defer honest bursts.
 const BUSY_QUEUE_MS: u64 = 500;
 /// The same for any other account's that needs a new batch.
@@ -38,9 +37,11 @@ impl State {
         if !is_busy && !starts {
             return false;
         }
-        let count = self.vault.unsigned_payouts().filter(|flight| flight.planned.part.is_none()).count();
-        let (queue_ms, turn_ms, age_ms) = self.queue_ms();
-        let is_long = count >= if age_ms < TROUBLE_MS { MAX_PACED_PAYOUTS } else { MAX_UNSIGNED_TURNS + 1 }
+        let whole = self.vault.unsigned_payouts().filter(|flight| flight.planned.part.is_none());
+        let (count, vbytes) =
+            whole.fold((0, 0), |(count, vbytes), it| (count + 1, vbytes + it.planned.vbytes));
+        let (queue_ms, turn_ms, _) = self.queue_ms();
+        let is_long = vbytes > FREE_PAYOUTS * self.params.max_vbytes()
             && queue_ms > turn_ms + if is_busy { BUSY_QUEUE_MS } else { QUEUE_MS };
         (is_long || is_busy && count >= MAX_UNSIGNED_PAYOUTS - 1)
             && self.planner.last_close.is_some_and(|last| self.uptime.since(last) < 2 * turn_ms)

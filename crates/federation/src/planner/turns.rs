@@ -12,7 +12,7 @@ use crate::{CeremonyId, EarlyList, MemberSet, PlanNumber, Planned, State, Uptime
 /// No longer span is believed.
 const MAX_MS: u64 = 5_000;
 /// A payout that takes this long has met liars or faults, which no measure of turns foretells.
-pub(super) const TROUBLE_MS: u64 = 1_000;
+const TROUBLE_MS: u64 = 1_000;
 
 /// What a member has measured of a payout. Only speed depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

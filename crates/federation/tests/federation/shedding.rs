@@ -125,7 +125,7 @@ fn the_pace_follows_the_turns_and_falls_with_the_queue_but_prompt_signatures_out
 
 #[test]
 fn a_busy_account_that_floods_the_log_builds_a_short_queue_which_others_still_join() {
-    for (age_ms, turn_ms, most) in [(600, 20, 11), (600, 100, 7), (600, 5_000, 6), (2_000, 900, 3)] {
+    for (age_ms, turn_ms, most) in [(600, 20, 11), (600, 100, 7), (600, 5_000, 6), (2_000, 900, 6)] {
         let mut world = with_turns(age_ms, turn_ms);
         let (secret, other) = world.stranger();
         let transfer = world.transfer(other, BTC);
@@ -136,6 +136,18 @@ fn a_busy_account_that_floods_the_log_builds_a_short_queue_which_others_still_jo
         assert_eq!(shed(&world, &request), Some(Deferral::AwaitingSignatures));
         assert!(matches!(world.ask_as(&secret, &request), Some(Event::Accepted { .. })));
     }
+}
+
+/// As a provider is lost, a few nearly empty payouts wait long, and a burst comes.
+#[test]
+fn a_busy_accounts_burst_behind_slow_small_payouts_is_not_deferred() {
+    let mut world = with_turns(2_000, 900);
+    for _ in 0..3 {
+        world.withdraw(10_000);
+        world.wait(1_000);
+    }
+    assert!(unsigned(&world) >= 2);
+    assert_eq!(flood(&mut world, 1_400), 1_400);
 }
 
 /// Twelve payouts were planned for quick turns, which then take 900 ms.
