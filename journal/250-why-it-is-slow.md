@@ -40,6 +40,8 @@ We did not read `/stamps` or `/metrics` from other nodes: those ports are privat
 
 Once named, each stayed so in every answer for the next 15 s, and no sound node was ever named. Afterwards the figures were within 7% of the ledger's.
 
+**A calm hour** at `c1b66387`, at the same size and load, raised nothing: all 7,036 verdicts were healthy. Other devnets shared its four processors, and the host compiled. In 29 samples its median was within 3% of the ledger's, and its p99 within 19%. The later commits were not run for an hour.
+
 ## What was wrong at first
 
 - **Slow Bitcoin nodes gave a median of 600 ms, against the ledger's 103.** A maker posts its signatures only once its node has answered, so the reports ended the wait first. The notes mend that: 158 against 146. We had also expected this case to be slow, as it was before signers answered early. It no longer is, and raises `nodes_slow`.
@@ -91,7 +93,7 @@ We left a replica's look at `first-kept` each second. It lies on the replica's o
 
 At 4,000 withdrawals a second, the gateway's count of waits took 6 ms of each second, and 15 ms while none was paid for 30 s. That is one run of that code alone, with making its requests. `Signed` has 6 bytes more. A report has 9 more for a slow part, and for each payout that is taken and not yet posted. No node asks a new question. Nothing was timed at 100 signers.
 
-It added about 700 lines of Rust, where we had hoped for none. The judging that `status` and the page lost was only 60 lines, and the three measures are new.
+It added 738 lines of Rust, where we had hoped for none. `status` lost only 26 with its judging, and the three measures are new.
 
 ## Left
 
