@@ -28,13 +28,13 @@ We compared the options in [two models](235-models.patch) in virtual time, with 
 - Controls have a line of their own, so a freeze passes its own account's flood.
 - A sound request needs one place, where an account with refusals needed two. Such accounts leave a quarter of the places, and have no priority. Beside a line for turns, doubtful requests get a sixteenth of the pace.
 
-**The state bounds the queue by its time:** half a second for a busy account, and 2 s for the others. A bound never holds for more than two turns after a payout, so a long queue shrinks while acceptance goes on. `max_backlog_ms` now counts from the last broadcast. Twelve payouts stay the most, so P4's worst case is the same.
+**The state bounds the queue by its time:** half a second for a busy account, and 2 s for the others, but five full payouts may always wait. A bound never holds for more than two turns after a payout, so a long queue shrinks while acceptance goes on. `max_backlog_ms` now counts from the last broadcast. Twelve payouts stay the most, so P4's worst case is the same.
 
 | Who steers | Gets |
 |---|---|
-| A member that overstates turns | The pace still keeps four payouts unsigned, and the state allows six while the log shows prompt signatures |
+| A member that overstates turns | The pace still keeps four payouts unsigned, and the state allows five full ones |
 | A member that understates them | The pace keeps at most ten, and the state twelve |
-| A flood past the gateways | From busy accounts, half a second of queue, and the last payout is kept for others. From a crowd that pays, twelve payouts as before |
+| A flood past the gateways | From busy accounts, half a second of queue or six payouts, and the last payout is kept for others. From a crowd that pays, twelve payouts as before |
 | Forged requests | Tickets while a line is long, and with 262,144 of them the loss of those whose holders are away. No place, and no count against the account |
 | Over a thousand accounts that pay | A line by age, which only [a priority fee](240-a-price-for-the-last-room.md) passes |
 
@@ -45,6 +45,8 @@ We compared the options in [two models](235-models.patch) in virtual time, with 
 The model then showed two more faults. After a stall, the payouts' mean age held the pace down, so the ceiling goes by the oldest unsigned one. And gateways that no honest client calls gave bots the whole pace, so 5,090 a second went to the log for 3,000. They now pay for what the others pass on.
 
 `overload.py` showed that a fixed head start of 32 requests made two gateways pass on 7% too much at 400 a second. A second of requests then stood at the replicas, where a priority fee does not help.
+
+**The state's first bound deferred honest requests.** It counted payouts whatever their size, and three were enough while signing was slow. In one of three runs of the hard case on real machines, 380 requests of the burst were told `awaiting_signatures`, and the wait was 1,663 ms. The load's eight busy accounts send 30% of a burst. The bound now counts only full payouts' worth. By reading, a burst of 1,000 cannot meet it. We did not time that.
 
 ## Results
 
@@ -67,6 +69,14 @@ The row "storm", on one host of 32 cores, in turn with the commit before (`c630f
 - With the first version, `--signers 25 --steady 15 --rate 4000` had a p99 of 626 ms in its first 5 s, and its slowest 1% spent 7 ms in a gateway, where 100 signers on real machines had shown 374. That is one run, with no control.
 - **On real machines, the run with a million coins waited [1,973 ms](220-tables/middle.md),** in one window, and 784 to 1,425 in all others. The run before the pace had four million coins, and waited 3,361. After the loss the signers paid only about 2,400 a second, so honest requests alone filled 85% of the turns.
 
+These scripts ran once each at `dfb3159b`, on four processors of a busy host.
+
+| Script | Result |
+|---|---|
+| [`overload_2.py`](240-scripts.patch), ten times the log's capacity | 390 paid a second, 93% of the best, and 376 (90%) beside one account. Normal within 0.8 s of the end. With the quote's priority fee a newcomer waits 0.26 s, where it was 1.26 before the head start was mended. **Without one it waits 19.6 s,** so `overload.py` itself still fails |
+| `held_dashboards.py` | a quote takes 23 ms, against 21 |
+| `event_streams.py` | 5 ms against 4, and the streams follow all of the log |
+
 | Tried on the model afterwards, and left out | Why |
 |---|---|
 | Debt that is kept as a time, so that a falling pace does not shrink the loan | A crowd gets 101% for 95%, but near capacity the p99 doubles, from 1,439 to 3,240 ms |
@@ -75,11 +85,33 @@ The row "storm", on one host of 32 cores, in turn with the commit before (`c630f
 
 ## Withdrawals in parts
 
-[The rest after parts](187-a-rest-after-parts.md) left them a third of the time, and those that waited drew lots with growing pauses. They now have half, wait in a line of their own by age, and go when the rest ends.
+[The rest after parts](187-a-rest-after-parts.md) left them a third of the time, and those that waited drew lots with growing pauses. They now have half, wait in a line of their own by age, and go when the rest ends. In one run of `large_withdrawals.py`, the longest wait for acceptance was 5.4 s where it was 17.8, and the median 3.0 for 3.9. Small withdrawals still wait 103 ms, and their p99 is 736 for 676. With no rest at all the longest was 2.9 s.
+
+## Tests
+
+- With their rule taken out, these failed: the five new ones of `line.rs` and `pace.rs`, and six of the eight in `places.rs`. The other two, and the new ones in `shedding.rs`, were not tried so.
+- `shedding.rs` has tests of the pace and of the bound in place of the three of `room`. A refused account's test no longer asks that it need two places. The rest after parts is half as long in `parts.rs` and in the outside clause.
+- `providers.rs` times the same four turns, two payouts earlier, since one account now builds a shorter queue.
+- The outside clause F13 allows a deferral at 11 payouts or beyond five full ones, where it needed 12. It does not ask whether the account is busy, or how long turns are.
+- A second reader found that a doubtful request had a priority which it never pays. That is mended.
+
+## A second reading of prices
+
+This is of `ee4e7713`, `e173d377` and `3d447312`, by reading. **We found no loss, wrong answer or panic.**
+
+| File | Verdict |
+|---|---|
+| `block_space.rs`, `prices.rs`, `params.rs`, `terms.rs`, `payout.rs`, `charges.rs` | Sound. A priority fee is inside `max_fee`, and bounded before it is added |
+| `withdrawals.rs` | Sound. Above the maximum, a request that lacks a turn is not asked whether it pays enough, so it counts as sound for that moment |
+| `depositor.rs`, `policies.rs`, `account.rs` | Sound. In its last 15 s a request has no priority in line, and is still charged for it |
+| the sponsor's `bid.rs` | Sound, but its three blocks start again whenever a package's rate changes. So a stranger who keeps replacing its own child can put off the doubling, while the estimate is wrong |
+| `scarcity.rs`, `proofs.rs`, `bookmark.rs`, `bumps.rs`, `town.rs`, the pinned bytes | New, or as strict |
+| the harness's `check/prices.rs` | Wider only above the maximum, as the rule is |
 
 ## Left
 
 - **Admission has grown again,** by about 140 lines. It reads one clock less. We found nothing that the pace makes needless but the forecast of places and the second line.
+- Replicas and the state know no line, so a crowd that writes to the log directly still fills twelve payouts.
 - A gateway's profile is flat, and we changed nothing in HTTP or the index.
 - A crowd that pays no priority fee is still served by age, so a newcomer that pays none waits for all of it.
 - The pace assumes 35 vB for a payment. Payouts with many inputs hold fewer, and then keep a queue of up to 350 ms.
