@@ -100,9 +100,15 @@ A term doubles for any relapse within ten minutes. So on noisy machines a few st
 
 **The signer is not smaller than the release's.** Turns, spares, slow members, the gate and the stamps each serve a case that a test shows, and we found no rule that replaces one of them.
 
+## Nonces that filled a thin link
+
+Thin-links seed 84413 had met its deadline of 2 s by luck, after 22 aborted attempts of one handover, and now never did. Each abort closes the newcomers' links, and with the next attempt everyone on call ordered a new stock of 32 nonces over each. That was 161 orders in 7 s, all to or from five newcomers, whose links carry 31 kB a second. So each attempt made the next one late.
+
+Stocks are now kept only between members that share a key. A key's proof orders the one nonce that it needs, which costs a founding, or a committee of mostly newcomers, one round trip. The seed ends after 97 s and 14 aborts in all, where it had 60. The first 200 thin-links seeds take 7,128 s for 7,230. The test is unchanged.
+
 ## A second reading of the log's changes
 
-A model that wrote none of [entries 225](225-a-lost-leaders-last-blocks.md) to 228 read them at `543ef293`, and ran nothing. It found no fault.
+A model that wrote none of [entries 225](225-a-lost-leaders-last-blocks.md) to 228 read them up to `98486a1f`, and ran nothing. It found no fault.
 
 | Files | Verdict |
 |---|---|
@@ -112,6 +118,6 @@ A model that wrote none of [entries 225](225-a-lost-leaders-last-blocks.md) to 2
 | `codec.rs`, `messages.rs` | Sound. Any byte but 0 reads as true, so that encoding must never be hashed or signed. |
 | `tests/net.rs`, `operating/founders.rs`, `machine.rs` | Stricter: a cut loses messages on their way, and the review is no longer repeated. |
 | `tests/leaders.rs`, `replicas.py` | New tests only. One planted bug moved to a new test, and its old one stays. |
-| `wire.rs`, `outbox.rs`, `peer_port.rs`, `journal.rs`, and later commits | Not read. |
+| `wire.rs`, `outbox.rs`, `peer_port.rs`, `journal.rs`, `inventory.rs` | Not read. |
 
 `soon_after_any_loss_a_turn_takes_one_way…` now times the third to the seventh payout of a rush, since the queue is shorter. Those are four turns under the same limit, so it is as strict.

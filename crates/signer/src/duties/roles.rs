@@ -124,7 +124,7 @@ impl Roles {
     /// Whether we are on call where a quorum answers. A member that has just linked up, or whose link is full, hears
     /// nobody before it and takes itself for the lead. Nonces from everyone would only fill that link further.
     pub fn needs_stock(&self) -> bool {
-        self.epochs.values().chain(&self.next).any(|role| role.rank <= STAND_BYS && role.pace.is_prompt)
+        self.epochs.values().any(|role| role.rank <= STAND_BYS && role.pace.is_prompt)
     }
 
     /// Whether we lead in any epoch.
