@@ -202,6 +202,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 194 | [A second reading of admission](194-a-second-reading-of-admission.md) | It found no wrong answer, two tests without a successor, and tickets that can age for free. | Yes |
 | 165 | [An outside check of rules 5](165-an-outside-check-of-rules-5.md) | Real processes under load showed six bugs, two of them wrong credits. It ended before the last fixes and the sweep's new scheduling. | Yes |
 | 215 | [An outside check of the redesigns](215-an-outside-check-of-the-redesigns.md) | Half an hour of real processes under load and faults showed no loss and no wrong answer, and four slow returns. It had no liars. | Yes |
+| 265 | [An outside check of accounts, prices and the pace](265-an-outside-check-of-accounts-and-prices.md) | No loss, wrong answer or lasting stall, under faults and liars, in upgrades and at 67-of-100. | Yes |
 | 211 | [What failed as the log and signing landed](211-landing-the-log-and-signing.md) | Eleven failures of CI, each with its cause. One test is milder, and one cause is not proven. | Yes |
 
 ## The project
