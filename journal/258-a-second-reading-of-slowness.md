@@ -13,3 +13,12 @@ We read the changes of [journal 250](250-why-it-is-slow.md), and compared each c
 | `waits.rs`, `slow.rs`, `lateness.rs`, `roll_call.rs`, `alarms.rs`, `health.rs`, `stamps.rs`, `troubles.rs`, the sponsor, the dashboard, most of `signers.rs` | No fault found |
 | `format.rs`, `turns.rs`, `login.rs`, the tests of `health`, `http` and `index`, `on_call.py`, `blame.py`, `slow_syncs.c` | As strict as before, or stricter |
 | `slow.py` | New. Untimed, as CI plays it, it does not demand that no sound node is named. Listed in 250 |
+
+## The mend of seed 84413
+
+We also read `55f34c23` ([journal 230](230-fewer-sessions.md)), and ran nothing. The seed's test is unchanged.
+
+| File | Verdict |
+|---|---|
+| `peers.rs` | Sound, since a session orders the nonces that it lacks. But holders of a retired key who share no key with the coordinator are never stocked, so each urgent session with them takes another round trip |
+| `roles.rs` | Sound. A payout that the new key signs at the moment of activation may take another round trip. Neither cost was measured, and only that seed guards the change |
