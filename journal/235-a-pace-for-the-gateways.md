@@ -68,6 +68,8 @@ The row "storm", on one host of 32 cores, in turn with the commit before (`c630f
 - A crowd at twice the capacity (`--steady 24 --surge 9000`) was accepted at 4,078 a second, 97% of its best 5 s, and waits were normal 0.98 s after its end. Ten times the turns' capacity was played only in a unit test, and ten times the log's by `overload.py`.
 - With the first version, `--signers 25 --steady 15 --rate 4000` had a p99 of 626 ms in its first 5 s, and its slowest 1% spent 7 ms in a gateway, where 100 signers on real machines had shown 374. That is one run, with no control.
 - **On real machines, the run with a million coins waited [1,973 ms](220-tables/middle.md),** in one window, and 784 to 1,425 in all others. The run before the pace had four million coins, and waited 3,361. After the loss the signers paid only about 2,400 a second, so honest requests alone filled 85% of the turns.
+- The full run then waited 2,005 ms, and was over 1,380 only in the 10 s at the loss. So it still misses its target.
+- **The row "rate" has become worse on real machines: a p99 of 1,396 and 2,013 ms, where it was 835.** All of it is in the first 5 to 8 s after the step from idle, in which 3,230 to 3,400 a second were paid, and the slowest 1% spent 1,750 ms in a gateway. Our run with 25 signers did not show it. By reading, turns are longer without a queue than in one, so the pace starts low. And the busy accounts, which send 30% of that load, cannot raise it, since only light ones' debt does. To let a busy backlog raise the wanted work should mend it, and would cost the storm some of its gain. That is not tried.
 
 These scripts ran once each at `dfb3159b`, on four processors of a busy host.
 
