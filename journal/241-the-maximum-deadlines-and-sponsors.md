@@ -51,4 +51,6 @@ A sweep was raised once, and a payout never, while the estimate called their fee
 
 Each test in `scarcity.rs`, and the new ones of the sponsor and the drain, failed with its rule taken out. The test of the command and the new lines in `bookmark.rs` were not tried so. 364 seeds of the simulator passed, with the sponsor's first rule.
 
-Two tests changed. The pinned bytes of terms have one more. And the sponsors' `Town` lets one new test name a higher bid for its check of the cap.
+`nothing_is_pruned_before_it_is_archived…` failed in CI, since it demanded `archived` for the proof of an expiry that the gateway can now give. That one answer may now also be a proof that verifies. Two second readers found that as strict, one of them only if a 404 fails at once, as it then was made to.
+
+Two more tests changed. The pinned bytes of terms have one more. And the sponsors' `Town` lets one new test name a higher bid for its check of the cap.

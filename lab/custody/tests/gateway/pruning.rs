@@ -110,11 +110,18 @@ async fn nothing_is_pruned_before_it_is_archived_and_no_answer_is_wrong_afterwar
     eventually("the withdrawal to go", async || is_archived(&path("withdrawals", &paid)).await).await?;
     for request in [&paid, &unsent] {
         assert_eq!(verdict(&bank.ask_once(1, request).await), "503 archived");
-        assert!(
-            is_archived(&path("withdrawals", request))
-                .await
-                .and(is_archived(&path("proof", request)).await)
-                .is_some()
+        assert!(is_archived(&path("withdrawals", request)).await.is_some());
+    }
+    assert!(is_archived(&path("proof", &paid)).await.is_some());
+    // An expiry is proven for as long as its sheet is kept, which may be longer.
+    eventually("the expiry's proof", async || bank.gateways[0].proof(Some(&unsent)).await.ok()).await?;
+    let found = bank.level(1).await?.proof(Some(&unsent)).await;
+    assert!(found.as_ref().err().is_none_or(|it| it.problem().is_some_and(|it| it.code == "archived")));
+    if let Ok(proof) = found {
+        let request = unsent.request(bitcoin::Network::Regtest).expect("it is of this network");
+        assert_eq!(
+            Proof::from_bytes(&proof.proof)?.fate(&*devnet.federation().genesis, &request)?,
+            Fate::Expired
         );
     }
     for list in ["events?after=0", "withdrawals?after=-1", "deposits?after=1"] {
