@@ -11,10 +11,18 @@ With 10 million depositors and 2 vCPUs, after the first row below, a restart too
 | A block counts one entry for each 256 bytes | A request has about 200 bytes and takes about 40 µs to replay. An output has about 45 and takes 7. So bytes measure both | A restart after the funding replays at most 25 MB, not 180 ([bug 920](bugs/920-a-restart-replayed-millions-of-deposits.md)) |
 | `snapshot_interval` is 40,000, not 100,000 | A handover doubles it, which in the run was 50 s of the log | 20 s of the log at most, by arithmetic. It costs two and a half times as many snapshots, of 26 to 28 MB each in the run |
 | The interval no longer stretches with remembered requests | They have lain in pages since [entry 191](191-coins-in-pages.md). With real coins' `request_lifetime_s` the run would have stretched it to 740,000 | One rule less |
-| Opening balances are hashed 2,048 records at a time, into room for all | There were two calls of the hash for each record. Beyond 16.7 million the array grew, and was copied | MEMORY |
+| Opening balances are hashed 2,048 records at a time, into room for all | There were two calls of the hash for each record. Beyond 16.7 million the array grew, and was copied | With 20 million depositors and one million coins, a signer peaks at 1,304 MiB. With four million it is still 1,733, against 1,791, so that peak has another cause |
 | The table of addresses is built during the replay | It waited for the first scan | The shorter of the two, if a second processor is free. Not timed alone |
 
-RESTARTS
+**The target of 5 s is missed.** With all of these, 20 million depositors, 2 vCPUs and no IFMA, three restarts took:
+
+| After | Reading, s | Replaying, s | Ready after, s |
+|---|---|---|---|
+| the run | 2.5 | 3.0 | 6.0 |
+| the run with one million coins | 3.5 | 2.7 | 7.7 |
+| the funding of one million, which all matured at once | 3.1 | 7.9 | 11.7 |
+
+Reading 800 MB of opening balances is mostly the zeroing of fresh memory, and the hash. Mapping the file would spare the first. Maturing and sweeping coins cost time that no bytes of the log stand for, so they should count toward a snapshot too. Neither is built.
 
 We did not take a snapshot at each clean stop. It would help no crash, and nodes compare snapshots only at agreed positions.
 

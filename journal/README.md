@@ -243,7 +243,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 235 | [A pace for the gateways](235-a-pace-for-the-gateways.md) | Light accounts may run ahead of it, busy ones repay, and the state bounds the queue by its time. | Yes |
 | 240 | [A price for the last of the room](240-a-price-for-the-last-room.md) | Shares stay, and a signed priority fee passes a crowd. A posted price let one account set everyone's. | Yes |
 | 241 | [Above the maximum, deadlines, and what blocks pass over](241-the-maximum-deadlines-and-sponsors.md) | Withdrawals pay a dear market themselves, a deadline is an id dated back, and sponsors double what waits. | Yes |
-| 220 | [The run, measured](220-the-run-measured.md) | The benchmark writes its waits first, and takes the founders' parameters. | Yes |
+| 220 | [The run, measured](220-the-run-measured.md) | The run keeps every promise, and waits 1.4 to 13.6 s. Every row on real machines, with the founders' parameters. | Yes |
 | 225 | [A lost leader's last blocks](225-a-lost-leaders-last-blocks.md) | Voters pass them on while they doubt it, so that all give up the same view. | Yes |
 | 226 | [False verdicts, and who calls whom](226-false-verdicts-and-who-calls.md) | Probation follows lateness, patience learns from queues, and one of two replicas calls. | Yes |
 | 227 | [The pace stays](227-the-pace-stays.md) | Rarer blocks cost real machines more than they spare one host. | Yes |
