@@ -29,6 +29,8 @@ Order numbers made almost nothing in the client needless: a request's file still
 
 In the second row, "before" has many plain accounts. "After" has one account with a policy, a spender and order numbers, by [a patch](245-one-account.patch) of the load. Its amounts are a tenth as large, so its shorter waits are no gain. The fee is 0 so that P4's checker can judge it. That row has no handover, and `--deposit-burst` and `bench growth` were not timed.
 
+The same patch later ran **during a handover,** in turn with plain accounts at `338f4243`, which has the gateways' pace: `--signers 16 --depositors 100000 --coins 20000 --run 4000 --set withdrawal_fee=0`. The one account was paid 4,031 to 4,090 a second and waited 122, 116 and 127 ms. Plain ones were paid 4,028 to 4,038 and waited 122, 143 and 129. All six runs were correct, and refused nothing. That is one site: across regions a busy account meets [the pace's slow start](220-the-run-measured.md).
+
 ## What ran
 
 All on debug builds and a crowded host. Only the state machine's tests, the fuzzers and the planted bugs had the fix of bug 948. None had the priority fee.

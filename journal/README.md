@@ -254,3 +254,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 256 | [Forecasting a handover](256-forecasting-a-handover.md) | The planner runs ahead on a copy of the state, against an imagined ledger. | Yes |
 | 257 | [Sizes of machines, and of the commands' code](257-sizes.md) | Counts for 16, 64 and 100 signers, and the operators' small faults. | Yes |
 | 258 | [A second reading of the verdicts on slowness](258-a-second-reading-of-slowness.md) | No test is milder. Two faults are mended, and the rest are listed. | Yes |
+| 260 | [Landing accounts, prices and the pace](260-landing-accounts-prices-and-the-pace.md) | CI compiles less, and what failed in it. | Yes |

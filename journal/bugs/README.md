@@ -401,3 +401,4 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 950 | [The verdict missed slow nodes, and the dashboard misled in seven ways](950-the-verdict-missed-slow-nodes.md) | fixed | A member with a slow Bitcoin node counts toward the margin that is shown. |
 | 951 | [A hung signer stayed ready, and a Bitcoin node's disk could hang it](951-a-hung-node-stayed-ready.md) | fixed | |
 | 965 | [A lying member showed as a broken path](965-a-liar-shows-as-a-broken-path.md) | open | The advice misleads. |
+| 960 | [A death just after a restart marked survivors](960-a-death-after-a-restart-marked-survivors.md) | fixed before any release | A cut link shows after 5 s. |

@@ -61,13 +61,29 @@ def only_the_dead_are_called_missing(watcher: Watcher, devnet: Devnet) -> None:
         devnet.start(name)
 
 
+def await_every_link(devnet: Devnet) -> None:
+    """A signer that has just started may rightly report missing links. The gateway shows those that stand for some seconds."""
+    started = doubted = time.monotonic()
+
+    def calm_s() -> float:
+        nonlocal doubted
+        items, now = devnet.get("members")["items"], time.monotonic()
+        signers = [it for it in items if it["name"] in ("s1", "s2", "s3", "s4")]
+        if any(it["no_link_from"] or it["trouble"] or it["last_report_age_ms"] / 1000 + 2 > now - started for it in signers):
+            doubted = now
+        return now - doubted
+
+    devnets.eventually(calm_s, lambda it: it > 4)
+
+
 def a_death_marks_no_survivor(watcher: Watcher, devnet: Devnet) -> None:
+    await_every_link(devnet)
     devnet.kill("s4")
     marked: set[tuple[str, str]] = set()
 
     def members() -> Any:
         items = devnet.get("members")["items"]
-        marked.update((it["name"], it["problem"]["title"]) for it in items if it["no_link_from"])
+        marked.update((it["name"], str(it["problem"])) for it in items if it["no_link_from"])
         return {it["name"]: it["trouble"] for it in items}
 
     devnets.eventually(members, lambda it: it["s4"] == "absent")

@@ -31,6 +31,8 @@ const ASK_ALL_AFTER: Duration = Duration::from_millis(200);
 const MISSED_POLLS: usize = 4;
 /// An answer shows that its member runs for this long after it was asked for.
 const ANSWER_HOLDS_FOR: Duration = Duration::from_millis(2_500);
+/// Twice that, so that a link which was only missing after a start is not taken for cut when its other end dies.
+const REPORTS_KEPT_FOR: Duration = ANSWER_HOLDS_FOR.saturating_mul(2);
 /// How long a caller waits for the answers to a poll of its own.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// And how long in all, until the members have taken another block. A client gives a gateway five seconds.
@@ -54,8 +56,8 @@ pub struct Roll {
     pub overdue: BTreeSet<Key>,
     /// Those that keep answering late, and by how much.
     pub slow: BTreeMap<Key, Duration>,
-    /// Each member's report as it stood before any of those that run gave its last answer.
-    pub earlier: Reports,
+    /// The members' reports at each of the last polls. They begin well before any of those that run gave its last answer.
+    pub earlier: Vec<Reports>,
 }
 
 impl Roll {
@@ -106,7 +108,7 @@ impl Book {
         }
         let report = |member| Some((member, Arc::clone(&state.heard(&member)?.report)));
         self.reports.push_back((poll, Arc::new(serving.into_iter().filter_map(report).collect())));
-        while self.reports.get(1).is_some_and(|(at, _)| Duration::from_nanos(poll - at) >= ANSWER_HOLDS_FOR) {
+        while self.reports.get(1).is_some_and(|(at, _)| Duration::from_nanos(poll - at) >= REPORTS_KEPT_FOR) {
             self.reports.pop_front();
         }
     }
@@ -134,7 +136,7 @@ impl Book {
 
     fn roll(&self, since: Moment) -> Roll {
         let (mut roll, (oldest, confirmed)) = (Roll::default(), self.oldest_poll());
-        roll.earlier = self.reports.front().map(|(_, reports)| Arc::clone(reports)).unwrap_or_default();
+        roll.earlier = self.reports.iter().map(|(_, reports)| Arc::clone(reports)).collect();
         for (member, line) in &self.members {
             roll.slow.extend(self.lateness.slow(&member.0).map(|late| (*member, late)));
             roll.overdue.extend(self.lateness.is_overdue(&member.0).then_some(*member));

@@ -222,10 +222,14 @@ impl Seat {
         let said = report.map(|report| report.troubles(record.epoch)).unwrap_or_default();
         let unlinked: Vec<_> =
             said.unlinked.iter().map(|seat| usize::from(seat.0)).filter(|at| *at < members.len()).collect();
-        let earlier = roll.earlier.get(&identity).map(|it| it.troubles(record.epoch)).unwrap_or_default();
-        let earlier = earlier.unlinked.intersection(&said.unlinked).map(|seat| usize::from(seat.0));
+        let mut lasting = said.unlinked.clone();
+        for reports in &roll.earlier {
+            let earlier = reports.get(&identity).map(|it| it.troubles(record.epoch)).unwrap_or_default();
+            lasting.retain(|seat| earlier.unlinked.contains(seat));
+        }
+        let lasting = lasting.iter().map(|seat| usize::from(seat.0));
         let cut =
-            earlier.filter(|at| members.get(*at).is_some_and(|it| roll.answers(&it.identity))).collect();
+            lasting.filter(|at| members.get(*at).is_some_and(|it| roll.answers(&it.identity))).collect();
         // It counted every peer that the log calls present, and so those that have just died.
         let is_unreached = || {
             let runs = |card: &&Card| roll.running.contains(&card.identity) || card.identity == identity;
