@@ -255,3 +255,6 @@ Each numbered file records one decision: the problem, the options with their fig
 | 257 | [Sizes of machines, and of the commands' code](257-sizes.md) | Counts for 16, 64 and 100 signers, and the operators' small faults. | Yes |
 | 258 | [A second reading of the verdicts on slowness](258-a-second-reading-of-slowness.md) | No test is milder. Two faults are mended, and the rest are listed. | Yes |
 | 260 | [Landing accounts, prices and the pace](260-landing-accounts-prices-and-the-pace.md) | CI compiles less, and what failed in it. | Yes |
+| 307 | [What the protocol page left out](307-what-the-protocol-page-left-out.md) | Only internals went, so it misses its budget. The fingerprint had lacked a decision. | Yes |
+| 308 | [What the architecture left out](308-what-the-architecture-left-out.md) | The page gives each idea, and this the finer points. | Yes |
+| 309 | [What SECURITY.md left out](309-what-security-left-out.md) | Open bugs have one list, and U2 and U3 name their exceptions. | Yes |
