@@ -14,7 +14,7 @@
 
 ## What a reading against the code found
 
-We read the rules of entries, requests, policies, prices, the planner, reports, motions, phases, receipts and proofs, and the client port's frames. We did not read those of bequests, retirement, held deposits, the books, the cut or key generation again, and kept them as they were.
+We read the state machine's rules and the client port's frames beside the page, and ran nothing. Of key generation, and of the formats of blocks, exports, cut files and credentials, we compared only the tags. Those sections are as they were.
 
 | The page said | The code does |
 |---|---|
@@ -26,6 +26,7 @@ We read the rules of entries, requests, policies, prices, the planner, reports, 
 | An amendment brings the market rate within the new bounds | No stored rate changes. The bounds apply wherever a rate is used |
 | A further output holds "`min_deposit` and 101,000 vB" | That is their sum |
 | Nothing of dealings that sum to no usable key | The ceremony aborts |
+| Nothing of the form of a card's name and endpoint, or of the votes that a resume drops | Both are rules |
 | A transfer's price is a withdrawal's | It has no input cap |
 | Seven deferrals had no name | `founding`, `halted`, `short`, `paused`, `overloaded`, `fees_too_high` and `limited` |
 
