@@ -11,6 +11,10 @@ use crate::{
 
 /// A SHA-256 hash.
 pub type Hash = [u8; 32];
+/// Random bytes that an answer must be signed with, so that no old one can pass for it.
+pub(crate) type Challenge = [u8; 16];
+/// An Ed25519 or Schnorr signature.
+pub(crate) type Signature = [u8; 64];
 
 /// The largest entry.
 pub const MAX_ENTRY_BYTES: usize = 128 << 10;

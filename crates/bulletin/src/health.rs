@@ -9,8 +9,8 @@ use tokio::time::timeout;
 
 use crate::{
     Cluster, ReplicaInfo,
-    block::Malformed,
-    head::{Challenge, Signed},
+    block::{Challenge, Malformed},
+    head::Signed,
     wire::PATIENCE,
     wire::{self, Request, Response},
 };

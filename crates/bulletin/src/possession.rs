@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::{
     Cluster, Hash, ReplicaKey,
-    head::Signature,
+    block::Signature,
     wire::PATIENCE,
     wire::{self, Request, Response},
 };

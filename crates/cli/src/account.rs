@@ -470,7 +470,7 @@ pub fn run(Args { command, gateways, genesis, patience, passphrase, format }: Ar
                 )
             }
             Command::Follow { request, until } => {
-                let request = depositor::read_request(&request)?;
+                let request = SignedRequest::read(&request)?;
                 if until == Until::Announced
                     && request.unsigned().is_empty()
                     && let Some(due) = policies::announce(&gateway, &request, patience).await?

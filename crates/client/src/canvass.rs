@@ -3,13 +3,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use federation::Key;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::Client;
+use crate::{Client, api::Account};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Honest gateways differ about a balance only while one lags, or while the account is busy.
+const BALANCE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Each gateway's answer. The quickest is not enough, since a liar can always be that.
 pub async fn ask_each<T>(gateways: &Client, ask: impl AsyncFn(&Client) -> T) -> Vec<T> {
@@ -70,6 +73,28 @@ pub(crate) async fn unopposed<T, G: PartialEq>(
             }
         }
     }
+}
+
+/// An account, once all gateways agree on what guards it and on its `funds`.
+pub(crate) async fn agreed_account<T: PartialEq>(
+    gateways: &Client,
+    account: &Key,
+    funds: impl Fn(&Account) -> T,
+) -> Result<Account> {
+    let ask = async |gateway: &Client| Ok(gateway.account(account).await?);
+    let gist = |answer @ Account { account, safeguards: it, .. }: &Account| {
+        let announced = Vec::from_iter(it.announced.iter().map(|it| it.request.clone()));
+        (*account, funds(answer), it.policy.clone(), it.frozen, it.paused, announced)
+    };
+    let answers = until_unanimous(gateways, BALANCE_PATIENCE, ask, gist).await;
+    let advice =
+        "the account is not known until every gateway gives the same, so ask only those that you trust";
+    let answers = answers.context(advice)?;
+    // These grow with time, so honest gateways differ.
+    let mut least = answers[0].clone();
+    least.outflow_room = answers.iter().filter_map(|it| it.outflow_room).min();
+    least.safeguards.daily_limit_left = answers.iter().filter_map(|it| it.safeguards.daily_limit_left).min();
+    Ok(least)
 }
 
 #[cfg(test)]

@@ -20,15 +20,13 @@ use crate::api::{
     Account, AccountName, Found, Orphaned, Quote, Recipient, RequestKind, SearchQuery, SignedRequest,
     Withdrawal, WithdrawalStatus, script_for, script_of,
 };
-use crate::canvass::{ask_each, unanimous, until_unanimous};
+use crate::canvass::{agreed_account, ask_each, unanimous, until_unanimous};
 use crate::policies::Mandate;
 use crate::trust::Trust;
 use crate::words::sat;
 use crate::{ownership, proven};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Honest gateways differ about a balance only while one lags, or while the account is busy.
-const BALANCE_PATIENCE: Duration = Duration::from_secs(5);
 /// A gateway that is catching up is waited for this long, whatever the others quote.
 const QUOTE_PATIENCE: Duration = Duration::from_secs(10);
 /// A gateway may always ask for this bound. It pays for a small withdrawal at the default `max_fee_rate`.
@@ -70,7 +68,7 @@ impl Order {
     ) -> Result<SignedRequest> {
         let Self { amount, max_fee, priority_fee, .. } = self;
         let saved = || {
-            let request = read_request(file)?;
+            let request = SignedRequest::read(file)?;
             let offered = request.terms.as_ref().map_or(Amount::ZERO, |terms| terms.priority_fee);
             let draft = self.draft(key, offered)?;
             let same = (request.account, request.amount, &request.terms)
@@ -94,7 +92,7 @@ impl Order {
             &request,
         ) {
             // Another run of this command has been quicker. To sign into another file would pay twice.
-            Err(_) if read_request(file).is_ok_and(|other| other.id != request.id) => saved(),
+            Err(_) if SignedRequest::read(file).is_ok_and(|other| other.id != request.id) => saved(),
             written => written.map(|()| request),
         }
     }
@@ -438,11 +436,6 @@ fn reconcile(offers: Vec<Result<Offer>>, federation: Option<Digest>) -> Result<O
     Ok((federation, quote))
 }
 
-/// Reads a request that [`Order::request`] wrote.
-pub fn read_request(file: &Path) -> Result<SignedRequest> {
-    files::read(file, "a signed request")
-}
-
 /// An accepted request.
 #[derive(Serialize)]
 pub struct Receipt {
@@ -665,28 +658,6 @@ pub async fn follow(
 /// An account's balance, if every gateway gives it. Nothing proves one.
 pub async fn balance(gateways: &Client, account: &Key) -> Result<Account> {
     agreed_account(gateways, account, |it| (it.balance, it.available)).await
-}
-
-/// An account, once all gateways agree on what guards it and on its `funds`.
-pub(crate) async fn agreed_account<T: PartialEq>(
-    gateways: &Client,
-    account: &Key,
-    funds: impl Fn(&Account) -> T,
-) -> Result<Account> {
-    let ask = async |gateway: &Client| Ok(gateway.account(account).await?);
-    let gist = |answer @ Account { account, safeguards: it, .. }: &Account| {
-        let announced = Vec::from_iter(it.announced.iter().map(|it| it.request.clone()));
-        (*account, funds(answer), it.policy.clone(), it.frozen, it.paused, announced)
-    };
-    let answers = until_unanimous(gateways, BALANCE_PATIENCE, ask, gist).await;
-    let advice =
-        "the account is not known until every gateway gives the same, so ask only those that you trust";
-    let answers = answers.context(advice)?;
-    // These grow with time, so honest gateways differ.
-    let mut least = answers[0].clone();
-    least.outflow_room = answers.iter().filter_map(|it| it.outflow_room).min();
-    least.safeguards.daily_limit_left = answers.iter().filter_map(|it| it.safeguards.daily_limit_left).min();
-    Ok(least)
 }
 
 /// A withdrawal in one line.

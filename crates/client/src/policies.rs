@@ -14,8 +14,7 @@ use service::files;
 use crate::{
     Client,
     api::{AccountName, Announced, Safeguards, SignedRequest},
-    canvass::until_unanimous,
-    depositor,
+    canvass::{agreed_account, until_unanimous},
     words::{date, payee, sat, span},
 };
 
@@ -129,12 +128,12 @@ impl Mandate {
 
 /// What guards an account, if every gateway says the same. They need not agree on a busy account's balance for that.
 pub async fn safeguards(gateways: &Client, account: &Key) -> Result<Safeguards> {
-    Ok(depositor::agreed_account(gateways, account, |_| ()).await?.safeguards)
+    Ok(agreed_account(gateways, account, |_| ()).await?.safeguards)
 }
 
 /// Gives a saved request, after adding this key's signature to it. It needs no gateway.
 pub fn sign(file: &Path, key: Option<AccountKey>, genesis: &Genesis) -> Result<(SignedRequest, Request)> {
-    let mut signed = depositor::read_request(file)?;
+    let mut signed = SignedRequest::read(file)?;
     let request = signed.request(genesis.charter.network).context("the address is of another network")?;
     let message = request.message(&genesis.id);
     ensure!(request.signer().signed(&message, &signed.signature), "it is not signed for this federation");

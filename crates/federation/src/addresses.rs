@@ -15,7 +15,7 @@ use utoipa::ToSchema;
 
 use crate::{
     Event, Key, Request, State,
-    withdrawals::{Deferral, Refusal, Rejection},
+    reasons::{Deferral, Refusal, Rejection},
 };
 
 /// Keeps every count within 32 bits. The price of an opening sets the real bound long before.

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Committee, Digest, Params, Provider, RULES, Rules, committee::BadCommittee, params::OutOfRange,
-    providers, rules::OtherRules,
+    Committee, Digest, Params, Provider, RULES, Rules, committee::BadCommittee, params::OutOfRange, place,
+    rules::OtherRules,
 };
 
 /// The contents of `genesis.toml`.
@@ -57,9 +57,11 @@ pub struct Replica {
     /// Where readers and writers reach it.
     pub client_address: String,
     /// Who hosts it, if it says.
-    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "providers::only_in_text")]
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "place::only_in_text")]
     pub provider: Option<Provider>,
 }
+
+place::encode_provider_after!(Replica, peer_address);
 
 /// A checked charter, and the id that every signature in the federation is bound to.
 #[derive(Clone, Debug)]

@@ -14,8 +14,9 @@ use crate::{
     Event, Key, Request, RequestId, State, Timestamp, Uptime,
     books::signed,
     outflow::refilled,
+    reasons::{Deferral, Refusal, Rejection},
+    request::MAX_CLOCK_LEAD_MS,
     terms::{Control, MAX_DELAY_S, Policy},
-    withdrawals::{Deferral, MAX_CLOCK_LEAD_MS, Refusal, Rejection},
 };
 
 /// The most open announcements of one account. Only a quorum makes them, and it can cancel any.

@@ -1,92 +1,11 @@
-//! Who hosts each node, by its own card, and whether the federation would outlast the loss of each. No rule depends on that.
+//! Whether the federation would outlast the loss of each provider. No rule depends on that.
 
-use std::{collections::BTreeSet, fmt, str::FromStr};
+use std::collections::BTreeSet;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Card, Committee, Epoch, State, committee::is_plain, genesis::Replica};
-
-/// Whatever can fail as one: a hosting company, or one of its regions. It is in lower case, so that equal names compare equal.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(try_from = "String")]
-pub struct Provider(String);
-
-/// A text that names no provider.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the provider {0:?} must be 1 to 32 small letters, digits, dots or dashes")]
-pub struct BadProvider(String);
-
-impl TryFrom<String> for Provider {
-    type Error = BadProvider;
-
-    fn try_from(name: String) -> Result<Self, BadProvider> {
-        let is_sound = is_plain(&name, 32, b"-.") && name == name.to_ascii_lowercase();
-        if is_sound { Ok(Self(name)) } else { Err(BadProvider(name.chars().take(40).collect())) }
-    }
-}
-
-/// Reads a name as people type it: `Acme  Cloud` and `acme_cloud` are both `acme-cloud`.
-impl FromStr for Provider {
-    type Err = BadProvider;
-
-    fn from_str(text: &str) -> Result<Self, BadProvider> {
-        let text = text.to_ascii_lowercase().replace(['_', '-'], " ");
-        Vec::from_iter(text.split_whitespace()).join("-").try_into()
-    }
-}
-
-impl fmt::Display for Provider {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-/// An address with its provider, as `host:port@provider`.
-pub fn place(address: &str, provider: Option<&Provider>) -> String {
-    provider.map_or(address.into(), |provider| format!("{address}@{provider}"))
-}
-
-/// Undoes [`place`]. What is no provider stays in the address, which is then no sound one.
-pub(crate) fn split(place: &str) -> (String, Option<Provider>) {
-    match place.rsplit_once('@').map(|(address, name)| (address, name.to_owned().try_into())) {
-        Some((address, Ok(provider))) => (address.into(), Some(provider)),
-        _ => (place.into(), None),
-    }
-}
-
-/// A card's `provider` is a field in text. In bytes it follows an address, so that cards without one keep their encoding,
-/// which signatures, motions' ids and namespaces cover.
-macro_rules! encode_provider_after {
-    ($card:ty, $address:ident) => {
-        impl Serialize for $card {
-            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-                if to.is_human_readable() || self.provider.is_none() {
-                    return Self::serialize(self, to);
-                }
-                let $address = place(&self.$address, self.provider.as_ref());
-                Self::serialize(&Self { $address, provider: None, ..self.clone() }, to)
-            }
-        }
-
-        impl<'de> Deserialize<'de> for $card {
-            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-                let (is_text, mut card) = (from.is_human_readable(), Self::deserialize(from)?);
-                if !is_text {
-                    (card.$address, card.provider) = split(&card.$address);
-                }
-                Ok(card)
-            }
-        }
-    };
-}
-
-encode_provider_after!(Card, endpoint);
-encode_provider_after!(Replica, peer_address);
-
-pub(crate) fn only_in_text<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Provider>, D::Error> {
-    if from.is_human_readable() { Option::deserialize(from) } else { Ok(None) }
-}
+use crate::{Card, Committee, Epoch, Provider, State, genesis::Replica};
 
 /// Nodes of which some number must work: a key's members, or the log's replicas.
 pub struct Quorum<'a> {
@@ -175,17 +94,6 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_name_has_one_spelling_and_no_markup() {
-        for typed in ["Acme Cloud", " acme \t cloud ", "ACME_cloud", "acme - cloud"] {
-            assert_eq!(typed.parse(), Ok(Provider("acme-cloud".into())));
-        }
-        for typed in ["", " ", "<b>x</b>", "a@b", "a,b", "=1+1", "bücher", "\u{1b}[2J", &"x".repeat(33)] {
-            assert!(typed.parse::<Provider>().is_err(), "{typed}");
-        }
-        assert!(Provider::try_from("Acme".to_owned()).is_err());
-    }
 
     /// A letter for each node's provider, which is a capital if the node is down, or `?` if it names none.
     fn losses(quorums: &[(usize, &str)]) -> Vec<(String, Option<bool>)> {

@@ -1,5 +1,6 @@
 //! The reasons that [events](crate::Event) give when a request, a deposit, a dealer or a ceremony does not succeed.
 
+use bitcoin::Amount;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -149,4 +150,27 @@ pub enum AbortReason {
     Cut,
     /// It was a bequest, and gave way to a rotation. No member is blamed.
     Rotation,
+}
+
+/// Why a request is not accepted now.
+pub(crate) enum Rejection {
+    /// With the price, if that is the reason.
+    Refused(Refusal, Option<Amount>),
+    Deferred(Deferral),
+    /// Deferred as [`Deferral::AwaitingSignatures`]. One that is paid in parts may wait for many turns.
+    NoTurn {
+        is_whole: bool,
+    },
+}
+
+impl From<Refusal> for Rejection {
+    fn from(reason: Refusal) -> Self {
+        Self::Refused(reason, None)
+    }
+}
+
+impl From<Deferral> for Rejection {
+    fn from(reason: Deferral) -> Self {
+        Self::Deferred(reason)
+    }
 }

@@ -9,6 +9,9 @@ use uuid::Uuid;
 
 use crate::{Digest, Key, Params, Timestamp, settlement::Memo, terms::Terms};
 
+/// How far an id's time may be ahead of the log's clock.
+pub const MAX_CLOCK_LEAD_MS: u64 = 2_000;
+
 /// No address has a longer script.
 const MAX_SCRIPT_LEN: usize = 42;
 /// An id that ends with this many of a key's first bytes is [that key's](RequestId::kept_for).

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bitcoin::secp256k1::schnorr::Signature;
-use federation::{Card, Digest, Key, Provider, genesis::Replica, providers::place};
+use federation::{Card, Digest, Key, Provider, genesis::Replica, place::place};
 use keys::{ReplicaKey, SignerKeys};
 use serde::{Deserialize, Serialize};
 use service::files;

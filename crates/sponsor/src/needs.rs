@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{OutPoint, Script, Txid};
+use bitcoin::{OutPoint, Txid};
 use chain::{Error, MempoolEntry};
-use federation::{FeeRate, Height, Planned, State, coin::Coin, vault::Flight};
+use federation::{FeeRate, Height, Planned, State, vault::Flight};
 
-use crate::{Node, key::Anchor, purse::Purse};
+use crate::{Node, key::Anchor};
 
 /// A stuck transaction, or the undone ancestor of one, that is in no block although its inputs are.
 pub(crate) struct Need<'a> {
@@ -43,24 +43,6 @@ pub(crate) fn reshapes<'a>(state: &'a State, node: &mut impl Node) -> Result<Vec
     let urgent: BTreeSet<_> = urgent.map(|(flight, _)| flight.planned.number).collect();
     let others = state.stuck().filter(|(flight, _)| !urgent.contains(&flight.planned.number));
     look_up(state, others.map(|(flight, _)| (flight, false)).collect(), node)
-}
-
-/// A reorganisation can return a payout to the mempool together with our own spend of what it paid us. A child on the hook
-/// could not evict more than one descendant. One that spends that same output evicts all of ours, and need evict no other.
-pub(crate) fn anchor_at_own_spends(
-    needs: &mut [Need],
-    script: &Script,
-    node: &mut impl Node,
-) -> Result<(), Error> {
-    for need in needs.iter_mut().filter(|need| !need.children.is_empty()) {
-        let planned = &need.flight.planned;
-        let ours = (0..).zip(&planned.payments).filter(|(_, payment)| payment.script == *script);
-        let coins = ours.map(|(vout, payment)| Coin::new(payment.amount, OutPoint::new(planned.txid, vout)));
-        if let Some(spent) = Purse::of(coins.collect(), node)?.busy.pop_last() {
-            need.anchor = Anchor::Own(spent);
-        }
-    }
-    Ok(())
 }
 
 /// The transaction of the vault that is this one's only child, if that has a single descendant. Only a reorganisation does that.

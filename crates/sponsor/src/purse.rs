@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use bitcoin::{Amount, OutPoint, Txid, hashes::Hash};
+use bitcoin::{Amount, OutPoint, Script, Txid, hashes::Hash};
 use chain::Error;
 use federation::{coin::Coin, transaction::MAX_CHILD_VBYTES};
 
 use crate::{
     Node, Wallet,
     bid::Bid,
-    key::{child_vbytes, total},
+    key::{Anchor, child_vbytes, total},
+    needs::Need,
 };
 
 pub(crate) const MAX_CHILD_COINS: usize = 15;
@@ -68,4 +69,22 @@ impl Purse {
             .find(|run| is_it(run))
             .map(<[Coin]>::to_vec)
     }
+}
+
+/// A reorganisation can return a payout to the mempool together with our own spend of what it paid us. A child on the hook
+/// could not evict more than one descendant. One that spends that same output evicts all of ours, and need evict no other.
+pub(crate) fn anchor_at_own_spends(
+    needs: &mut [Need],
+    script: &Script,
+    node: &mut impl Node,
+) -> Result<(), Error> {
+    for need in needs.iter_mut().filter(|need| !need.children.is_empty()) {
+        let planned = &need.flight.planned;
+        let ours = (0..).zip(&planned.payments).filter(|(_, payment)| payment.script == *script);
+        let coins = ours.map(|(vout, payment)| Coin::new(payment.amount, OutPoint::new(planned.txid, vout)));
+        if let Some(spent) = Purse::of(coins.collect(), node)?.busy.pop_last() {
+            need.anchor = Anchor::Own(spent);
+        }
+    }
+    Ok(())
 }

@@ -183,7 +183,7 @@ impl Sponsor {
             Guide::Log => (Market::of(state), needs::find(state, node)?),
             Guide::OwnNode(rate) => (Market::seen(state, tip, rate), needs::passed_over(state, tip, node)?),
         };
-        needs::anchor_at_own_spends(&mut needs, self.key.script(), node)?;
+        crate::purse::anchor_at_own_spends(&mut needs, self.key.script(), node)?;
         let is_contested = !needs.is_empty() && node.waiting_vbytes()? >= state.params().block_vbytes / 2;
         self.waits.mark_passed_over(&mut needs, &market, is_contested);
         let max_vbytes = MAX_VBYTES.min(state.params().block_vbytes / 2);

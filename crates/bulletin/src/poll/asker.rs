@@ -12,8 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Answers, LINK_TIMEOUT, MAX_MEMBERS, UNPROMPTED, question};
 use crate::{
     Cluster, Hash,
-    block::Malformed,
-    head::Challenge,
+    block::{Challenge, Malformed},
     wire::{self, RECONNECT, Request, Response},
 };
 

@@ -12,7 +12,7 @@ use tokio::{
 use super::{Claim, LINK_TIMEOUT, MemberState, UNPROMPTED, greeting};
 use crate::{
     Cluster, Hash, ReplicaInfo,
-    head::Signature,
+    block::Signature,
     lock,
     wire::{self, RECONNECT, Request, Response},
 };

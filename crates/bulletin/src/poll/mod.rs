@@ -20,8 +20,8 @@ pub use member::Member;
 
 use crate::{
     Hash,
+    block::Signature,
     codec::{Field, kinds},
-    head::Signature,
 };
 
 /// A replica asks its members at most this often, however many challenges wait.

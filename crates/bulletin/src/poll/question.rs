@@ -2,7 +2,7 @@
 
 use commonware_cryptography::{Hasher, Sha256};
 
-use crate::{Hash, head::Challenge};
+use crate::{Hash, block::Challenge};
 
 /// Enough for more askers than a replica has connections.
 pub(crate) const MAX_PATH_HASHES: usize = 32;

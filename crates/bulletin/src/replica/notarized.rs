@@ -20,9 +20,9 @@ use tokio::io::AsyncWriteExt;
 use super::{bodies::Body, consensus::Consensus, node::Node};
 use crate::{
     Hash, Record, ReplicaInfo,
-    block::{Malformed, RawBlock},
+    block::{Challenge, Malformed, RawBlock},
     certificate::Notarization,
-    head::{Challenge, Signed},
+    head::Signed,
     lock,
     wire::{self, Request, Response},
 };

@@ -27,8 +27,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     Admission, ReplicaInfo,
-    block::Malformed,
-    head::{Challenge, Signature},
+    block::{Challenge, Malformed, Signature},
     lock,
     wire::PATIENCE,
 };

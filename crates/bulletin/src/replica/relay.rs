@@ -17,7 +17,7 @@ use tokio::{
 
 use crate::{
     Hash,
-    head::{Challenge, Signature},
+    block::{Challenge, Signature},
     lock,
     poll::{
         ANSWER_BYTES, Answers, Claim, MAX_MEMBERS, MemberState, PING_INTERVAL, REQUEST_LIFETIME,

@@ -134,6 +134,11 @@ pub struct SignedRequest {
 }
 
 impl SignedRequest {
+    /// Reads one that was saved to a file.
+    pub fn read(file: &std::path::Path) -> anyhow::Result<Self> {
+        service::files::read(file, "a signed request")
+    }
+
     /// What it asks for.
     pub fn kind(&self) -> RequestKind {
         match (self.address.parse::<AccountName>(), self.amount) {

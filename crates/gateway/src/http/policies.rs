@@ -2,17 +2,11 @@
 
 use axum::{Json, extract::State};
 use client::api::*;
-use federation::Key;
 
 use super::{
     Shared,
     extract::{Body, Segments, Started},
-    requests::decide,
-};
-use crate::{
-    index::{Decision, Outcome},
-    problem::Fault,
-    view::View,
+    requests::{decide, used_order},
 };
 
 /// Changes an account's policy, freezes it, cancels an announced request or closes order numbers, as the `control` in
@@ -44,23 +38,5 @@ pub(super) async fn order(
     Segments((AccountName(account), order)): Segments<(AccountName, u64)>,
     Started(view): Started,
 ) -> Result<Json<UsedOrder>, Problem> {
-    gateway.final_or_present(view, move |view| find(view, &account, order), |_| true).await.map(Json)
-}
-
-pub(super) fn find(view: &View, account: &Key, order: u64) -> Result<UsedOrder, Problem> {
-    let position = view.state.position();
-    if !view.state.used_orders().contains(account, order) {
-        return Err(Fault::NotFound("used order number").at(position));
-    }
-    let decision = match view.index.payment_of(account, order) {
-        // A control may close a number that was paid before the index begins.
-        None => {
-            view.check_history_after(Default::default()).map(|()| view.index.closing_of(account, order))?
-        }
-        payment => payment,
-    };
-    let Some(Decision { request, outcome: Outcome::Accepted(sequence, fee), .. }) = decision else {
-        return Err(Fault::Unrecorded.at(position));
-    };
-    Ok(UsedOrder { position, request, sequence, fee })
+    gateway.final_or_present(view, move |view| used_order(view, &account, order), |_| true).await.map(Json)
 }

@@ -3,11 +3,16 @@
 use std::time::Instant;
 
 use axum::Json;
-use client::api::{Accepted, Problem, RequestKind, SignedRequest};
+use client::api::{Accepted, Problem, RequestKind, SignedRequest, UsedOrder};
 use federation::{Key, RequestId};
 
-use super::{Shared, policies};
-use crate::gauges;
+use super::Shared;
+use crate::{
+    gauges,
+    index::{Decision, Outcome},
+    problem::Fault,
+    view::View,
+};
 
 /// One try of a withdrawal, as the [waits](crate::waits) see it. It ends when this is dropped, as when its client hangs up.
 struct Attempt<'a> {
@@ -48,9 +53,28 @@ pub(super) async fn decide(
         && problem.code == "order_used"
     {
         let account = request.account;
-        let first = gateway.view().look_up(move |view| policies::find(view, &account, order)).await;
+        let first = gateway.view().look_up(move |view| used_order(view, &account, order)).await;
         problem.first = first.ok().map(|first| first.request.id.into());
     }
     gauges::count_answer(&answer, arrived.elapsed());
     answer.map(Json)
+}
+
+/// The request that used this order number.
+pub(super) fn used_order(view: &View, account: &Key, order: u64) -> Result<UsedOrder, Problem> {
+    let position = view.state.position();
+    if !view.state.used_orders().contains(account, order) {
+        return Err(Fault::NotFound("used order number").at(position));
+    }
+    let decision = match view.index.payment_of(account, order) {
+        // A control may close a number that was paid before the index begins.
+        None => {
+            view.check_history_after(Default::default()).map(|()| view.index.closing_of(account, order))?
+        }
+        payment => payment,
+    };
+    let Some(Decision { request, outcome: Outcome::Accepted(sequence, fee), .. }) = decision else {
+        return Err(Fault::Unrecorded.at(position));
+    };
+    Ok(UsedOrder { position, request, sequence, fee })
 }

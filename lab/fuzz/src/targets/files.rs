@@ -73,7 +73,7 @@ pub fn run(input: &[u8]) {
             drop(operator::custodian::read_key(&text));
             assert!(operator::custodian::read_signature(&text, &custodian, state.id()).is_err());
         }
-        _ => drop(client::depositor::read_request(file.path())),
+        _ => drop(client::api::SignedRequest::read(file.path())),
     }
 }
 

@@ -43,7 +43,7 @@ impl From<Provider> for federation::Provider {
 impl Node {
     /// A signer's endpoint and provider, for its card.
     pub(super) fn place(&self) -> String {
-        federation::providers::place(&self.address(self.ports[0]), self.provider.map(Into::into).as_ref())
+        federation::place::place(&self.address(self.ports[0]), self.provider.map(Into::into).as_ref())
     }
 }
 
