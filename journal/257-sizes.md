@@ -19,6 +19,18 @@ A signer peaked at 61 to 79 MiB, a replica at 127 to 150, and a gateway at 73 to
 
 The guide's figures for 100 are from [the hard case](205-tables/east-1.md) and [the rate](205-tables/rate-east.md) on real machines, where signers computed 1,577 s for 488,000 coins. Those at 3,300 a second are from [the run](220-the-run-measured.md). There a signer peaked at 1.8 GiB, of which 800 MB were 20 million accounts. We put the rest down to its four million coins, so the guide's memory for a coin is an estimate. No machine of exactly the recommended smaller size was tried.
 
+The guide's sizes follow from these counts for each node, with a ledger block a second. A signer's work hardly grows with the committee, but a replica's traffic does.
+
+| Signers | 16 | 64 | 100 |
+|---|---|---|---|
+| a signer's processor time for a swept coin, µs | 35 | under 125 | 39 |
+| what it receives for one, bytes | 400 | under 850 | 530 |
+| a replica's sending without load, Mbit/s | 1.3 | 7 | not measured |
+| the same with 50 withdrawals a second | 5 | 9 | 26, in a sweep |
+| the log's growth without load, GB a day | 0.5 | 1.6 | not measured |
+
+At 3,300 a second in a sweep of four million coins, a signer received 46 Mbit/s, the leading replica sent 250, and a gateway wrote 15 MB/s.
+
 ## The commands' code
 
 | Change | What went |

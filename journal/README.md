@@ -215,6 +215,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 84 | [What the manual left out](84-what-the-manual-left-out.md) | Three pages specify the system. This keeps the inner detail for which they have no room. | Yes |
 | 85 | [The shorter guides](85-the-shorter-guides.md) | Each page serves one reader, and leaves out what the program itself says. | Yes |
 | 93 | [A newcomer's reading](93-a-newcomers-reading.md) | The documents sufficed to found, rotate, recover and upgrade, with guesses that they now spare the reader. | Yes |
+| 305 | [The guides for rules 5](305-the-guides-for-rules-5.md) | The guides are rewritten, and the lab's reference lies beside its code. | Yes |
 | 105 | [What counts as confirmed, and as synced](105-what-counts-as-confirmed.md) | Nothing is archived on a new committee's word alone, and a signer notes how far it has synced. | Yes |
 | 106 | [Readers try every source](106-readers-try-every-source.md) | The archive is read on a thread of its own, beside the replicas, and a node names what it lacks. | Yes |
 | 107 | [Sponsors that go on](107-sponsors-that-go-on.md) | A sponsor repeats its children, and goes by its own node while the log stands still. | Yes |
