@@ -4,12 +4,12 @@ Each change since [entry 85](85-the-shorter-guides.md) had added its sentence, a
 
 | Words, by `wc -w` | Before | Aim | After |
 |---|---|---|---|
-| operating | 5,329 | 4,200 | @operating |
-| runbook | 6,070 | 4,600 | @runbook |
-| API | 4,947 | 4,100 | @api |
-| testing | 3,917 | 2,000 | @testing |
+| operating | 5,329 | 4,200 | 4,188 |
+| runbook | 6,070 | 4,600 | 4,503 |
+| API | 4,947 | 4,100 | 4,161 |
+| testing | 3,917 | 2,000 | 1,916 |
 | contributing | 517 | 450 | 444 |
-| changelog, which is not counted | 5,564 | | @changelog |
+| changelog, which is not counted | 5,564 | | 2,412 |
 
 **The testing page is shorter by a move.** The stand-in's methods and the benchmarks' lesser figures are reference for whoever works on the lab. They now lie beside that code, in two READMEs of 2,000 words, which the manual's count leaves out. The counts behind the machines' sizes went to [entry 257](257-sizes.md).
 
