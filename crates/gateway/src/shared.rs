@@ -67,6 +67,13 @@ impl Gateway {
             && self.present.unconfirmed_for().is_none()
     }
 
+    /// Whether a request is worth passing on. That takes no recent view, since only the log decides it.
+    pub fn expects_decisions(&self) -> bool {
+        self.views.borrow().started
+            && self.progress.stalled_for().is_none()
+            && self.present.unconfirmed_for().is_none()
+    }
+
     /// What is wrong with our hold on the log, given whether the caller has reached the present.
     pub fn doubt(&self, is_present: bool) -> Doubt {
         let (stalled_for, unconfirmed_for) = (self.progress.stalled_for(), self.unconfirmed_for());

@@ -23,6 +23,8 @@ const NEAR: Duration = Duration::from_millis(20);
 const SHUN_FOR: Duration = Duration::from_secs(10);
 /// And this many times as long as it had kept us waiting, or liars that are near could keep a reader between them.
 const SHUN_PER_WAIT: u32 = 20;
+/// The same for one that said that it limps. That may be a false verdict, or it may be well only for moments.
+const SHUN_FOR_A_LIMP: Backoff = Backoff { first: Duration::from_secs(1), longest: Duration::from_secs(32) };
 /// An answer older than this no longer shows that a replica is up.
 const ANSWER_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -210,6 +212,7 @@ impl Sources {
         let distance = |index: usize| self.replicas[index].round_trip.unwrap_or_default();
         let up = (0..self.replicas.len()).filter(|&i| self.is_up(i, now));
         let shunned_until = |i: usize| self.replicas[i].shun.until(now);
+        let limps = |i: &usize| self.replicas[*i].was_live && self.replicas[*i].live_at.is_none();
         let best = match self.current {
             None => up.min_by_key(|&i| {
                 let place = (i + self.favourite) % self.replicas.len();
@@ -218,7 +221,7 @@ impl Sources {
                 (lacks_next, shunned_until(i), distance(i).as_millis() / NEAR.as_millis(), place)
             }),
             // It may still deliver each block just in time. But the replicas measure one another better than we can.
-            Some(source) if self.replicas[source].was_live && self.replicas[source].live_at.is_none() => up
+            Some(source) if limps(&source) => up
                 .filter(|&i| shunned_until(i).is_none() && self.replicas[i].live_at.is_some())
                 .filter(|&i| self.replicas[i].height > self.replicas[source].height)
                 .min_by_key(|&i| distance(i)),
@@ -229,6 +232,9 @@ impl Sources {
                 .filter(|&i| distance(i) + NEAR < distance(source))
                 .min_by_key(|&i| distance(i)),
         }?;
+        if let Some(limping) = self.current.filter(limps) {
+            self.replicas[limping].shun.fault(now, SHUN_FOR_A_LIMP);
+        }
         (self.current, self.debt) = (Some(best), None);
         self.current
     }
@@ -257,6 +263,20 @@ mod tests {
         assert_eq!(sources.choose(now), None);
         sources.heard(1, 11, true, now, Duration::from_millis(100));
         assert_eq!(sources.choose(now), Some(1));
+    }
+
+    /// Each return costs the wait until it limps again, and a new connection to a far replica.
+    #[test]
+    fn a_near_source_that_is_well_only_for_moments_is_gone_back_to_ever_more_seldom() {
+        let (mut sources, start, mut returns) =
+            (Sources::new(4, 0, 0, EXTENSION), Instant::now(), Vec::new());
+        for half_second in 0..120 {
+            let (now, height) = (start + Duration::from_millis(500) * half_second, u64::from(half_second));
+            hear_all(&mut sources, height + 1, now);
+            sources.heard(2, height, half_second % 2 == 0, now, Duration::ZERO);
+            returns.extend((sources.choose(now) == Some(2)).then_some(half_second / 2));
+        }
+        assert_eq!(returns, [0, 2, 5, 10, 19, 36]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use crate::{
     CUSTODY,
-    proxy::{self, Frame, Proxy, RECORD, Tamper},
+    proxy::{self, Frame, HEAD, Proxy, RECORD, Tamper},
 };
 
 const ASK_HIGHEST_VOTE: u8 = 0x08;
@@ -27,6 +27,7 @@ const HIGHEST_VOTE: u8 = 0x88;
 #[derive(Default)]
 struct Network {
     withholds_blocks: AtomicBool,
+    withholds_heads: AtomicBool,
     lowers_votes: AtomicBool,
     questions: AtomicU64,
 }
@@ -40,6 +41,7 @@ impl Tamper for Arc<Network> {
     fn replace(&mut self, mut response: Frame) -> Vec<Frame> {
         match response[0] {
             RECORD if self.withholds_blocks.load(Relaxed) => return Vec::new(),
+            HEAD if self.withholds_heads.load(Relaxed) => return Vec::new(),
             HIGHEST_VOTE if self.lowers_votes.load(Relaxed) => {
                 response[1..9].copy_from_slice(&1_u64.to_be_bytes())
             }
@@ -145,5 +147,21 @@ async fn reads_share_their_questions_to_the_replicas_and_need_no_answer_from_a_d
     let asked = network.questions.load(Relaxed) - before;
     let allowed = proxies.len() as u64 * (began.elapsed().as_millis() as u64 / 10 + 2);
     assert!((1..=allowed).contains(&asked), "{asked} questions, where {allowed} are allowed");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_is_not_ready_passes_requests_on_while_the_log_decides_them() -> Result<()> {
+    let (devnet, network, _proxies) = start().await?;
+    network.withholds_heads.store(true, Relaxed);
+    let (http, url) = (reqwest::Client::builder().no_proxy().build()?, &devnet.manifest().gateways[1]);
+    let is_ready = async || anyhow::Ok(http.get(format!("{url}/readyz")).send().await?.status().is_success());
+    eventually("its readiness to lapse", async || Ok((!is_ready().await?).then_some(()))).await?;
+
+    let (federation, secret) = (devnet.federation().genesis.id, devnet.depositors()?.secret(0));
+    let request =
+        SignedRequest::new(&federation, &secret, &ledger::sim::nobody(), Amount::from_sat(10_000), None);
+    devnet.gateway(1).withdraw(&request, PATIENCE).await?;
+    assert!(!is_ready().await?);
     Ok(())
 }

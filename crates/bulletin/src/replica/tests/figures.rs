@@ -41,6 +41,16 @@ pub async fn steal(world: &mut World, longest_ms: u64, seconds: u64) {
     }
 }
 
+/// For this many tenths of a second, a replica has 60% of its time stolen, in stops of up to this long.
+pub async fn rob(world: &mut World, place: usize, longest_ms: u64, tenths: u64) {
+    let end = elapsed() + ms(100 * tenths);
+    while elapsed() < end {
+        let stop = ms(world.rng.gen_range(1..longest_ms));
+        world.processor(place).steal(stop);
+        world.run(stop * 5 / 3).await;
+    }
+}
+
 /// As on a host that suddenly has far more work than processors: for a second, each replica's delay wanders up to this.
 pub async fn swell(world: &mut World, longest_ms: u64) {
     for _ in 0..100 {
@@ -135,6 +145,35 @@ fn figures() {
     row("burst, 20 Mbit/s", thin, cap, async |world| burst(world));
     row("east is lost, and far voters lack entries", all, nothing, async |world| {
         starve_the_far(world).await;
+        lose_provider(world, 0);
+    });
+    for longest_ms in [100, 400] {
+        row(&format!("the leader is robbed, by {longest_ms}"), all, nothing, async |world| {
+            rob(world, 0, longest_ms, 50).await
+        });
+        row(
+            &format!("the south is robbed, by {longest_ms}, and the east goes"),
+            all,
+            nothing,
+            async |world| {
+                rob(world, 4, longest_ms, 10).await;
+                lose_provider(world, 0);
+                rob(world, 4, longest_ms, 20).await;
+            },
+        );
+    }
+    for behind_ms in [300, 700, 1_500] {
+        row(&format!("the south is {behind_ms} behind, and the east goes"), all, nothing, async |world| {
+            world.processor(4).steal(ms(behind_ms));
+            let before = ms(behind_ms - 100 + world.rng.gen_range(0..300));
+            world.run(before).await;
+            lose_provider(world, 0);
+        });
+    }
+    let lossy = |world: &mut World| lock(&world.net).loss = 0.01;
+    row("1% lost", all, lossy, async |_| {});
+    row("1% lost, and the east goes", all, lossy, async |world| {
+        burst(world);
         lose_provider(world, 0);
     });
     row("4,000 a second", all, |world| world.rate = 4_000, async |_| {});

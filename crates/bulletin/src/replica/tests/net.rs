@@ -32,7 +32,7 @@ use super::{
 use crate::codec::Field;
 use crate::{
     lock,
-    replica::{messages::News, ordering::Links, outbox, rota::term_of},
+    replica::{lookout::BEAT_EVERY, messages::News, ordering::Links, outbox, rota::term_of},
 };
 
 pub const VOTES: usize = 0;
@@ -87,6 +87,8 @@ pub struct Net {
     pub ports: Vec<Port>,
     pub has_regions: bool,
     pub bytes_per_s: u32,
+    /// The share of messages between replicas that TCP must send again. That takes a round trip, and holds up those behind.
+    pub loss: f64,
     pub largest_message_bytes: usize,
     pub rng: StdRng,
     pub liars: Liars,
@@ -113,6 +115,7 @@ impl Net {
             ports,
             has_regions,
             bytes_per_s: 125_000_000,
+            loss: 0.0,
             largest_message_bytes: 0,
             rng,
             liars: Liars::default(),
@@ -153,7 +156,10 @@ impl Net {
         self.largest_message_bytes = self.largest_message_bytes.max(bytes.len());
         let time = Duration::from_secs((bytes.len() + OVERHEAD_BYTES) as u64) / self.bytes_per_s;
         port.busy_until = port.busy_until.max(elapsed()).max(port.fault.mute_until) + time;
-        let left_at = port.busy_until + port.fault.delay;
+        let mut left_at = port.busy_until + port.fault.delay;
+        if self.loss > 0.0 && self.rng.gen_bool(self.loss) {
+            left_at += BEAT_EVERY + Duration::from_millis(ROUND_TRIPS_MS[from % 5][to % 5]);
+        }
         let (Some(arrival), Some(inboxes)) = (self.arrival(from, to, left_at), &self.ports[to].inboxes)
         else {
             return;
