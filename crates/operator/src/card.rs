@@ -19,7 +19,7 @@ pub struct Draft {
     name: String,
     endpoint: String,
     provider: Option<Provider>,
-    identity: Key,
+    pub(crate) identity: Key,
     encryption: Key,
     custodian: Key,
     signer_proofs: [Signature; 2],

@@ -96,9 +96,10 @@ impl Operator {
         let keys: SignerKeys = open_or_create(SIGNER_KEY, &passphrase, work)?;
         let custodian = self.custodian.or(self.external).expect("one of them is required");
         let draft = Draft::new(name, &endpoint, self.provider.clone(), &keys, custodian)?;
-        let summary = draft.summary();
+        let renewed = renewed_card(&draft_file, &card_file, &keys)?;
+        let summary = renewed.clone().unwrap_or_else(|| draft.summary());
         let is_signed = is_there(&card_file, &summary, |file| Ok(Summary::of(&card::read(file)?)))?;
-        if !is_there(&draft_file, &summary, |file| Ok(Draft::read(file)?.summary()))? {
+        if renewed.is_none() && !is_there(&draft_file, &summary, |file| Ok(Draft::read(file)?.summary()))? {
             draft.write(&draft_file)?;
         }
         if self.replica || Path::new(REPLICA_KEY).exists() {
@@ -145,6 +146,20 @@ fn open_or_create<K: KeyFile>(file: &str, passphrase: &Passphrase, work: WorkFac
         K::generate().create(file, passphrase, work)?;
     }
     Ok(K::open(file, passphrase)?)
+}
+
+/// The card, if the signer's keys are no longer those of the first draft. That draft stays, since it has the nodes' ports.
+fn renewed_card(draft: &Path, card: &Path, keys: &SignerKeys) -> Result<Option<Summary>> {
+    let identity = keys.identity.public().into();
+    if !(draft.exists() && card.exists()) || Draft::read(draft)?.identity == identity {
+        return Ok(None);
+    }
+    let (file, card) = (card.display(), card::read(card)?);
+    ensure!(
+        card.identity == identity,
+        "{file} is not {SIGNER_KEY}'s. After a renewal, put your new card there"
+    );
+    Ok(Some(Summary::of(&card)))
 }
 
 /// Whether an earlier run has made this card. Others may have a copy, so one that differs is not replaced.

@@ -275,6 +275,34 @@ async fn init_goes_on_after_mistakes_and_never_replaces_a_key() {
     assert!(!alice.file("signer.key").exists());
 }
 
+/// Bug 1010.
+#[tokio::test]
+async fn init_adds_a_sponsor_after_the_signers_keys_were_renewed() {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(PORTS_EACH + 3).unwrap());
+    let (mut alice, init) = alone(&folder, &ports);
+    with_device(&alice, 0, &init).await.unwrap();
+    let id = labelled(&alice.step("assemble").await, "Federation id");
+    alice.set("ID", id).set("LEDGER", format!("http://alice:password@{}", ports.address(PORTS_EACH)));
+    alice.assert_fails(step("join"), "signer.toml: ledger").await;
+    alice.set("NEXT_ENDPOINT", ports.address(PORTS_EACH + 1));
+    alice.set("CUSTODY_NEW_PASSPHRASE", "what alice has sealed");
+    let renewed = alice.step("renew-keys").await;
+    with_device(&alice, 0, "custody card sign signer-2/alice.draft --external $CUSTODIAN --out new.card")
+        .await
+        .unwrap();
+    alice.step("replace-signer").await;
+
+    let init = format!("{init} --sponsor");
+    alice.assert_fails(&init, "put your new card there").await;
+    assert!(!alice.file("sponsor.key").exists());
+    let said = alice.run(&format!("mv new.card alice.card; {init}")).await;
+    assert_eq!(said.lines().next(), renewed.lines().next());
+    assert!(said.contains("signer.key, replica.key, sponsor.key"), "{said}");
+    alice.assert_fails(step("join"), "ledger").await;
+    let metrics = format!("metrics = \"{}\"", ports.address(6));
+    assert!(alice.run("cat sponsor.toml").await.contains(&metrics));
+}
+
 #[tokio::test]
 async fn join_refuses_another_genesis_file_and_changes_only_the_fields_that_it_is_given() {
     let (folder, ports) = (tempfile::tempdir().unwrap(), service::free_ports(PORTS_EACH + 1).unwrap());
