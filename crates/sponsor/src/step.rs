@@ -210,9 +210,9 @@ impl Sponsor {
                 return Ok(Report { upkeep: Some(sent), ..report });
             }
         }
-        let mut purse = Purse::survey(&self.wallet, node)?;
-        self.recognise_children(&needs, &mut purse, node)?;
+        self.recognise_children(&needs, node)?;
         let jobs = self.jobs(&needs, &market, &mut report);
+        let mut purse = if jobs.is_empty() { Purse::default() } else { self.purse(node)? };
         report.upkeep = self.provide(&jobs, &mut purse, &market, limits, node)?;
         let mut starved = Vec::new();
         for job in &jobs {
@@ -239,7 +239,7 @@ impl Sponsor {
         let helped: Vec<_> =
             needs.iter().filter(|it| !it.children.is_empty() && market.is_met_by(it)).collect();
         if !helped.is_empty() {
-            self.recognise_children(needs, &mut Purse::survey(&self.wallet, node)?, node)?;
+            self.recognise_children(needs, node)?;
         }
         for need in helped {
             for (txid, entry) in &need.children {
@@ -287,7 +287,7 @@ impl Sponsor {
         }
         let mut reshapes = needs::reshapes(state, node)?;
         reshapes.retain(|need| !market.is_met_by(need));
-        self.recognise_children(&reshapes, &mut Purse::survey(&self.wallet, node)?, node)?;
+        self.recognise_children(&reshapes, node)?;
         let children = reshapes.iter().flat_map(|need| &need.children);
         let mut ours = Vec::from_iter(children.filter_map(|child| self.taking_back(child, limits)));
         ours.sort_by_key(|(gain, ..)| Reverse(*gain));
@@ -314,11 +314,7 @@ impl Sponsor {
         limits: Limits,
         node: &mut impl Node,
     ) -> Result<Option<(Txid, Amount)>, Error> {
-        self.recognise_children(
-            std::slice::from_ref(&undone),
-            &mut Purse::survey(&self.wallet, node)?,
-            node,
-        )?;
+        self.recognise_children(std::slice::from_ref(&undone), node)?;
         match undone.children.iter().find_map(|child| self.taking_back(child, limits)) {
             Some((_, upkeep, fee)) => self.submit_upkeep(&upkeep, fee, node),
             None => Ok(None),
@@ -336,30 +332,33 @@ impl Sponsor {
         Some((total(&upkeep.coins).checked_sub(fee)?, upkeep, fee))
     }
 
+    /// This takes a call for each coin, so it waits until there is a use for it.
+    fn purse(&self, node: &mut impl Node) -> Result<Purse, Error> {
+        let mut purse = Purse::survey(&self.wallet, node)?;
+        self.children.values().flatten().for_each(|coin| _ = purse.busy.remove(coin));
+        Ok(purse)
+    }
+
     /// Works out which children are ours and what they spend, also after a restart. Whoever merely pays our address
     /// does not pass for us.
-    fn recognise_children(
-        &mut self,
-        needs: &[Need],
-        purse: &mut Purse,
-        node: &mut impl Node,
-    ) -> Result<(), Error> {
-        self.children.values().flatten().for_each(|coin| _ = purse.busy.remove(coin));
+    fn recognise_children(&mut self, needs: &[Need], node: &mut impl Node) -> Result<(), Error> {
         let all = needs
             .iter()
             .flat_map(|need| need.children.iter().map(|(txid, entry)| (need.anchor, *txid, entry)));
         let unknown: Vec<_> = all.filter(|(_, txid, _)| !self.children.contains_key(txid)).collect();
         let changes: Vec<_> = unknown.iter().map(|(_, txid, _)| OutPoint::new(*txid, 0)).collect();
-        for ((anchor, txid, entry), change) in unknown.into_iter().zip(node.outputs(&changes, true)?) {
-            // Its change spares us most hashing. Only after a reorganisation can that be spent.
+        let mut unknown = Vec::from_iter(unknown.into_iter().zip(node.outputs(&changes, true)?));
+        // A child's change spares us most calls and hashing. Only after a reorganisation can that be spent.
+        unknown.retain(|(_, change)| change.as_ref().is_none_or(|it| it.script_pubkey == *self.key.script()));
+        let mut purse = if unknown.is_empty() { Purse::default() } else { self.purse(node)? };
+        for ((anchor, txid, entry), change) in unknown {
             let is_it = |coins: &[Coin]| {
                 let value = total(coins) + anchor.coin().amount;
-                change.as_ref().is_none_or(|it| {
-                    it.script_pubkey == *self.key.script() && it.value + entry.fees.base == value
-                }) && self
-                    .key
-                    .draft_child(anchor, coins, entry.fees.base)
-                    .is_some_and(|it| it.compute_txid() == txid)
+                change.as_ref().is_none_or(|it| it.value + entry.fees.base == value)
+                    && self
+                        .key
+                        .draft_child(anchor, coins, entry.fees.base)
+                        .is_some_and(|it| it.compute_txid() == txid)
             };
             let count = (0..=MAX_CHILD_COINS).find(|count| anchor.child_vbytes(*count) == entry.vsize);
             if let Some(coins) = count.and_then(|count| purse.recognise(count, is_it)) {

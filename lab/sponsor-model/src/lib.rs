@@ -19,6 +19,8 @@ pub struct Modelled {
     seed: u64,
     wanted_coins: u64,
     sponsor: Sponsor,
+    /// How many outputs it has asked its node about. Each is a call.
+    pub outputs_asked: usize,
 }
 
 impl Modelled {
@@ -33,7 +35,8 @@ impl Modelled {
             Secret::from_bytes(&Digest::of("model/sponsor", &seed).0).expect("a hash is a valid key");
         let key = HotKey::new(&secret);
         let wallet = Wallet::new(key.script().clone(), 0);
-        Self { user: user.into(), seed, wanted_coins, sponsor: Sponsor::new(key, wallet, wanted_coins) }
+        let sponsor = Sponsor::new(key, wallet, wanted_coins);
+        Self { user: user.into(), seed, wanted_coins, sponsor, outputs_asked: 0 }
     }
 
     /// The script of its coins.
@@ -49,7 +52,7 @@ impl Modelled {
 
     /// Reads all new blocks, and does a step.
     pub fn step(&mut self, state: &State, ledger: &mut Ledger, now_us: u64) -> Report {
-        let mut node = Model { ledger, user: &self.user, now_us };
+        let mut node = Model { ledger, user: &self.user, now_us, outputs_asked: &mut self.outputs_asked };
         loop {
             let report = self.sponsor.step(state, &mut node).expect("the model always answers");
             if !report.is_reading {
@@ -88,6 +91,7 @@ struct Model<'a> {
     ledger: &'a mut Ledger,
     user: &'a str,
     now_us: u64,
+    outputs_asked: &'a mut usize,
 }
 
 impl Model<'_> {
@@ -128,6 +132,7 @@ impl Node for Model<'_> {
     }
 
     fn outputs(&mut self, outpoints: &[OutPoint], with_mempool: bool) -> Result<Vec<Option<TxOut>>, Error> {
+        *self.outputs_asked += outpoints.len();
         let output = |outpoint: &OutPoint| {
             let coin = self.ledger.coin(*outpoint, with_mempool)?;
             Some(TxOut { value: coin.value, script_pubkey: coin.script.into() })

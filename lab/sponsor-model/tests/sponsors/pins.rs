@@ -60,6 +60,20 @@ fn a_small_pin_on_a_large_payout_is_evicted_within_the_patience() {
     assert!(town.blocks_to_mine(&payouts, patience - 1).is_some() && !town.is_mined(pin), "the pin holds");
 }
 
+/// Bug 1011. A slow node would still be answering when the eviction is due.
+#[test]
+fn a_sponsor_that_waits_out_a_pin_does_not_ask_its_node_about_its_whole_wallet() {
+    let mut town = Town::with_coins(params(), &[(400, BTC / 10)]);
+    let payouts = [town.withdraw(60 * BTC)];
+    town.rise(500);
+    town.pin_small(&payouts[0], 499).unwrap();
+    let before = town.sponsors[0].outputs_asked;
+    assert_eq!(town.blocks_to_mine(&payouts, 6), None);
+    let asked = town.sponsors[0].outputs_asked - before;
+    assert!(asked < 400, "it asked about {asked} outputs");
+    assert!(town.blocks_to_mine(&payouts, 5).is_some());
+}
+
 #[test]
 fn a_child_is_replaced_although_a_reorganisation_has_hung_a_later_one_on_it() {
     let mut town = Town::with_coins(params(), &[(1, BTC)]);
