@@ -402,3 +402,6 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 951 | [A hung signer stayed ready, and a Bitcoin node's disk could hang it](951-a-hung-node-stayed-ready.md) | fixed | |
 | 965 | [A lying member showed as a broken path](965-a-liar-shows-as-a-broken-path.md) | open | The advice misleads. |
 | 960 | [A death just after a restart marked survivors](960-a-death-after-a-restart-marked-survivors.md) | fixed before any release | A cut link shows after 5 s. |
+| 1010 | [`init --sponsor` refused after a renewal](1010-init-refused-after-a-renewal.md) | fixed | |
+| 1011 | [A waiting sponsor asked about its whole wallet in every step](1011-a-waiting-sponsor-surveyed-its-wallet.md) | fixed | |
+| 1012 | [A restored gateway said that a cancellation's proof was yet to come](1012-a-cancellations-proof-was-never-to-come.md) | fixed before any release | |

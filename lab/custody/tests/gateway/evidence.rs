@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Has g2 lose its disk, and start from a trusted snapshot that has all that has happened.
-async fn restore_g2(bank: &Bank) -> Result<()> {
+pub async fn restore_g2(bank: &Bank) -> Result<()> {
     let state = bank.recorder.catch_up().await?;
     let (now, key) = (state.position(), state.active().expect("it is founded").group_key);
     let is_signed = |state: &State| state.signed_checkpoint().is_some_and(|signed| signed.position > now);

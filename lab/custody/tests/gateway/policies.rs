@@ -35,7 +35,11 @@ struct Bridge {
 impl Bridge {
     /// Its first deposit is proven.
     async fn open() -> Result<Self> {
-        let bank = Bank::open(Options { spares: 1, ..Options::quick() }).await?;
+        Self::open_with(Options { spares: 1, ..Options::quick() }).await
+    }
+
+    async fn open_with(options: Options) -> Result<Self> {
+        let bank = Bank::open(options).await?;
         let trust = Trust::load(&bank.devnet.dir().join("genesis.toml"))?;
         let it = Self { bank, trust, keys: [(); 6].map(|()| Secret::generate(&mut rand::thread_rng())) };
         it.deposit(5_000_000).await.map(|()| it)
@@ -217,4 +221,30 @@ async fn each_order_is_paid_once_less_its_price_although_it_is_signed_again_and_
     };
     assert_eq!(payout, 9_000);
     it.audit().await
+}
+
+/// Bug 1012. Only a cancellation decides an id that is still in the future.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_started_after_a_cancellation_does_not_say_that_its_proof_is_yet_to_come() -> Result<()>
+{
+    let it = Bridge::open_with(Options::quick().with("snapshot_interval", 200)).await?;
+    let bank = &it.bank;
+    assert_eq!(it.ask(&[OWN], &it.policy(STOLEN, LIMIT), 0).await, "200");
+    let to = somebody();
+    let soon = it.sign(QUORUM, &to, 2_000_000, Terms { approved: true, ..Terms::default() });
+    let soon = soon.request(bitcoin::Network::Regtest).expect("it is sound");
+    let request = Request { id: id_at(service::now_ms() + 86_400_000), ..soon };
+    let cosignatures = [(it.key(3), it.keys[3].sign(&request.message(&it.trust.genesis.id).0))].into();
+    let signed = SignedRequest::signed_by(&it.keys[2], &it.trust.genesis.id, request, to.to_string());
+    let large = SignedRequest { cosignatures, ..signed };
+    assert!(client::policies::announce(&bank.gateways[0], &large, PATIENCE).await?.is_some());
+    assert_eq!(it.ask(&[4], &Nobody(Control::Cancel(large.id)), 0).await, "200");
+    let fate = proven::fate(&bank.gateways[0], &it.trust, &large, PATIENCE).await?;
+    assert_eq!(fate, Fate::Refused(Refusal::Cancelled, None));
+
+    crate::evidence::restore_g2(bank).await?;
+    assert_eq!(verdict(&bank.ask_once(1, &large).await), "503 archived");
+    let error = bank.gateways[1].proof(Some(&large)).await.expect_err("it lacks that past");
+    assert!(error.is_archived(), "{error}");
+    Ok(())
 }
