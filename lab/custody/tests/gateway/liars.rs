@@ -33,6 +33,7 @@ fn truth(kind: &str, path: &str, body: Value) -> Value {
             "pause": {"paused": false, "votes": []}, "sweeps": [], "params": Params::default(),
         }),
         "quote" => json!({"position": 1, "fee": 1_000, "max_fee": 5_000}),
+        "descriptors" => json!({"position": 1, "caught_up": true, "items": ["rawtr(common)", "rawtr(dust)"]}),
         "deposit-quote" => json!({"position": 1, "fee": 700, "max_fee": 5_000}),
         "accounts" => json!({"position": 1, "account": path[3], "balance": 7_000, "available": 7_000}),
         "send" => json!({
@@ -118,6 +119,32 @@ impl Depositor {
     fn signed_bound(&self, amount: u64) -> Option<i64> {
         let request = std::fs::read_to_string(self.folder.path().join(amount.to_string())).ok()?;
         toml::from_str::<toml::Table>(&request).unwrap()["max_fee"].as_integer()
+    }
+}
+
+/// Only dust that rules 4 counted can be missed, and `gateway/src/http/tests.rs` shows that a gateway then answers so.
+#[tokio::test]
+async fn descriptors_that_miss_coins_say_incomplete_unless_another_gateway_has_them_all() {
+    let missing = async |count: u64, history_after: u64| {
+        let uncovered = json!({"count": count, "amount": 400 * count});
+        let changes =
+            json!({"uncovered": uncovered, "history_after": history_after, "items": ["rawtr(common)"]});
+        gateway("descriptors", changes).await
+    };
+    let (few, many, whole) = (missing(1, 70).await, missing(5, 90).await, honest().await);
+    let list = async |gateways: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_custody"));
+        let output = command.args(["list", "descriptors", "--gateway", &gateways.join(",")]).output().await;
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    for gateways in [&[&*few][..], &[&few, &many], &[&many, &few]] {
+        let said = list(gateways).await;
+        assert!(said.starts_with("INCOMPLETE") && said.contains("position 70"), "{said}");
+        assert!(said.contains("rawtr(common)"), "{said}");
+    }
+    for gateways in [[&*few, &whole], [&whole, &few]] {
+        let said = list(&gateways).await;
+        assert!(said.contains("rawtr(dust)") && !said.contains("INCOMPLETE"), "{said}");
     }
 }
 
