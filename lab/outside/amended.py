@@ -51,7 +51,7 @@ class Traders(Shoppers):
             case "nobody":
                 payee = NOT_A_KEY
         memo = bytes.fromhex("6a234c4c01" + payee)
-        pairs = [(account.sign(federation, id, name_of(payee), memo, amount, self.max_fee(rng)), memo)]
+        pairs = [(account.sign(federation, id, name_of(payee), memo, amount, *self.offer(rng)), memo)]
         if kind == "shared_id":
             pairs.insert(rng.randrange(2), (account.sign(federation, id, address, script, 50_000, ANY_FEE), script))
         return pairs

@@ -8,6 +8,7 @@ from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
 from bitcoin import Reader, sha256, tagged, verifies
+from terms import leb128
 
 EXPORT = b"bulletin-log-v1\n"
 CUT = b"custody-cut-v1\n\0"
@@ -167,10 +168,6 @@ def read_export(text, federation, replicas, unchanged=b""):
             volumes.append(block.opens)
             unchanged = block.unchanged
     return volumes, blocks
-
-
-def leb128(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + leb128(number >> 7)
 
 
 def no_change(rules: int, replicas: list[dict[str, str]]) -> bytes:

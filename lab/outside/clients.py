@@ -11,6 +11,7 @@ from coincurve import PrivateKey
 import bulletin
 from bitcoin import random_destination, segwit_address, tagged, taproot_script
 from devnet import now_ms
+from terms import signed_part
 
 # How often each kind of request is sent. `Clients.requests` says what they are.
 KINDS = {"plain": 50, "duplicate": 12, "conflict": 6, "twins": 3, "racing": 4, "newcomer": 6, "least": 2}
@@ -23,12 +24,13 @@ class Account:
         self.secret = PrivateKey(rng.randbytes(32))
         self.key = self.secret.public_key.format()[1:].hex()
 
-    def sign(self, federation, id, address, script, amount, max_fee=None):
-        amounts = {"amount": amount} if max_fee is None else {"amount": amount, "max_fee": max_fee}
-        numbers = b"".join(number.to_bytes(8) for number in amounts.values())
-        signed = bytes.fromhex(federation + self.key) + id.bytes + numbers + script
-        signature = self.secret.sign_schnorr(tagged(f"ledgerline/withdrawal/v{len(amounts)}", signed)).hex()
-        return {"account": self.key, "id": str(id), "address": address, **amounts, "signature": signature}
+    def sign(self, federation, id, address, script, amount, max_fee=None, priority_fee=0):
+        request = {"account": self.key, "id": str(id), "address": address, "amount": amount}
+        request |= {} if max_fee is None else {"max_fee": max_fee}
+        request |= {"terms": {"priority_fee": priority_fee}} if priority_fee else {}
+        tag, part = signed_part(request)
+        message = tagged(tag, bytes.fromhex(federation + self.key) + id.bytes + part + script)
+        return request | {"signature": self.secret.sign_schnorr(message).hex()}
 
 
 def uuid7(rng, time_ms):
@@ -72,6 +74,10 @@ class Clients:
     def max_fee(self, rng):
         """None is needed while fees are flat."""
 
+    def offer(self, rng):
+        """A request's `max_fee` and `priority_fee`."""
+        return self.max_fee(rng), 0
+
     def requests(self, kind, rng):
         """The `(request, script)` pairs that are sent together."""
         account, age_ms, federation = rng.choice(self.rich), 0, self.net.manifest["federation_id"]
@@ -102,11 +108,11 @@ class Clients:
             case "stranger":
                 account = Account(rng)
         ids = [uuid7(rng, now_ms() - age_ms) for _ in range({"twins": 2, "racing": 3}.get(kind, 1))]
-        max_fee = self.max_fee(rng)
-        requests = [account.sign(federation, id, address, script, amount, max_fee) for id in ids]
+        offer = self.offer(rng)
+        requests = [account.sign(federation, id, address, script, amount, *offer) for id in ids]
         match kind:
             case "conflict":
-                requests.append(account.sign(federation, ids[0], address, script, amount + 1, max_fee))
+                requests.append(account.sign(federation, ids[0], address, script, amount + 1, *offer))
             case "forged":
                 requests[0]["account"] = rng.choice([each for each in self.rich if each is not account]).key
             case "altered":

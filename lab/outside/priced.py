@@ -17,15 +17,22 @@ FLOOD_RATE = 100  # Requests a second, which cost nearly four times their share 
 
 
 class Shoppers(Clients):
-    """They sign the bound of a recent quote, or haggle."""
+    """They sign the bound of a recent quote, or haggle. Some pay for priority, and a few of those leave no room for that."""
 
     def __init__(self, net, seed, lifetime_s):
         super().__init__(net, seed, lifetime_s)
         self.quote = {"fee": 0, "max_fee": 0}
+        self.bids = random.Random(f"{seed} priority")
 
     def max_fee(self, rng):
         bounds = [self.quote["max_fee"], self.quote["fee"], max(0, self.quote["fee"] - 1), 2**64 - 1, None]
         return rng.choices(bounds, [75, 8, 8, 5, 4])[0]
+
+    def offer(self, rng):
+        max_fee, priority_fee = self.max_fee(rng), self.bids.choice([1, 999, 1_000, 4_321, 16_000])
+        if max_fee is None or self.bids.random() < 0.75:
+            return max_fee, 0
+        return min(max_fee + priority_fee * (self.bids.random() < 0.85), 2**64 - 1), priority_fee
 
     async def ask_for_quotes(self, gateway):
         while True:

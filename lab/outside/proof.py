@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 from bitcoin import Reader, sha256, tagged, verifies
 from bulletin import counted, many, motion, report
+from terms import signed_part
 
 REASONS = ["bad_destination", "dust", "insufficient_balance", "insufficient_liquidity", "reserve_low", "fee_too_low"]
 REASONS += ["not_available", "over_limit", "not_allowed", "over_daily_limit", "frozen", "cancelled", "not_announced"]
@@ -88,12 +89,12 @@ def verify(text, federation, founders):
 def fate_of(request, federation, sheet):
     """What a sheet's contents show of a request: fields of its answer, "never" to be paid, or None."""
     account, id = bytes.fromhex(request["account"]), bytes.fromhex(request["id"].replace("-", ""))
-    amounts = [request[field].to_bytes(8) for field in ("amount", "max_fee") if field in request]
-    signed = federation + account + id + b"".join(amounts) + bytes.fromhex(request["script"])
+    tag, part = signed_part(request)
+    signed = federation + account + id + part + bytes.fromhex(request["script"])
     mark = id[:6] + sha256(id + account)[:16]
     if [digest for first, digest in sheet.outline if first <= mark][-1:] != [sheet.hash]:
         return None
     if mark in sheet.decided:
         message, decision = sheet.decided[mark]
-        return decision if message == tagged(f"ledgerline/withdrawal/v{len(amounts)}", signed) else "never"
+        return decision if message == tagged(tag, signed) else "never"
     return "never" if int.from_bytes(id[:6]) in sheet.expired and mark not in sheet.forgotten else None

@@ -16,7 +16,7 @@ from bitcoin import random_destination, tagged
 from coincurve import PrivateKey
 from devnet import Devnet, now_ms, recording, until
 from promises import policies
-from promises.policies import leb128
+from terms import encode
 
 LIMIT, DELAY_S, FEE, MAX_FEE, BALANCE, ORDERS = 2_000_000, 5, 1_000, 9_000, 100_000_000, 60
 Rows = dict[str, list[Any]]
@@ -24,25 +24,6 @@ Rows = dict[str, list[Any]]
 
 def public(key: PrivateKey) -> str:
     return str(key.public_key_xonly.format().hex())
-
-
-def encode(terms: Any) -> bytes:
-    def keys(some: list[str]) -> bytes:
-        return leb128(len(some)) + bytes.fromhex("".join(some))
-
-    match terms.get("control"):
-        case None:
-            control = b"\0"
-        case "freeze":
-            control = b"\1\1"
-        case {"close_orders": it}:
-            control = b"\1\3" + leb128(it["first"]) + leb128(it["last"])
-        case {"policy": it}:
-            control = b"\1\0" + bytes.fromhex(it["spender"]) + keys(it["approvers"]) + bytes([it["quorum"]])
-            control += leb128(it["delay_s"]) + leb128(it["daily_limit"])
-    order = b"\1" + leb128(terms["order"]) if "order" in terms else b"\0"
-    control += leb128(terms.get("priority_fee", 0))
-    return order + bytes([terms.get("includes_fee", 0)]) + keys(terms["signers"]) + bytes([terms.get("approved", 0)]) + control
 
 
 class Robbery:

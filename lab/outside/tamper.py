@@ -1,6 +1,7 @@
 """Falsifies a good record at least once for each clause, and expects that very clause to notice."""
 
 from dataclasses import replace
+from functools import partial
 
 from coincurve import PrivateKey
 
@@ -10,6 +11,7 @@ import numbered
 from facts import Facts
 from promises import BY_PROFILE, clauses, parts, prices, sponsors, withdrawals
 from record import count_failures
+from terms import priority_fee
 
 SECRET = PrivateKey(b"\x07" * 32)
 
@@ -242,6 +244,15 @@ def accept_after(kind):
     return lambda facts: facts.accepted[-1].update(position=facts.happened(kind)[0]["position"] + 1)
 
 
+def last_accepted(facts, with_priority):
+    return [each for each in facts.accepted if bool(priority_fee(each)) == with_priority][-1]
+
+
+def charge_priority(facts, times):
+    request = last_accepted(facts, with_priority=True)
+    bump(request, "fee", (times - 1) * priority_fee(request))
+
+
 def overstate_a_price(facts):
     rows = answers(facts, lambda row, request: "price" in row["body"] and not facts.payee_of(request))
     bump(rows[0]["body"], "price")
@@ -394,7 +405,8 @@ TAMPERINGS = {
     "short": accept_after("resumed"),
     "missing": lambda facts: bump(facts.last("/v1/reserves"), "missing"),
     "capped": lambda facts: facts.accepted[-1].update(max_fee=facts.accepted[-1]["fee"] - 1),
-    "price": lambda facts: bump(facts.accepted[-1], "fee"),
+    "price": lambda facts: bump(last_accepted(facts, with_priority=False), "fee"),
+    "priority": [partial(charge_priority, times=0), partial(charge_priority, times=2)],
     "too_low": overstate_a_price,
     "quoted": lambda facts: bump(facts.rows["quote"][-1]["body"], "max_fee"),
     "deposit_fee": lambda facts: bump(facts.deposits[-1], "fee"),

@@ -10,6 +10,7 @@ from typing import Any
 import bulletin
 import proof
 from bitcoin import tagged, transaction
+from terms import leb128
 
 CLAUSES = {
     "final": "every request has one final answer, at every gateway",
@@ -25,10 +26,6 @@ CLAUSES = {
     "logged": "the certified log has each accepted request at its position, signed by all its signers, and a member's vote",
 }
 DAY_MS = 86_400_000
-
-
-def leb128(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + leb128(number >> 7)
 
 
 def cost(row: Any) -> int:

@@ -7,10 +7,12 @@ import memos
 
 from facts import NEVER
 from record import HOOK
+from terms import priority_fee
 
 CLAUSES = {
     "capped": "an accepted request paid no more than it signed for, and every answer gave the same `fee`",
     "price": "its `fee` is the documented price, for its place in its payout",
+    "priority": "a signed `priority_fee` was charged in full and once, on top of that price",
     "too_low": "`fee_too_low` names a documented price, which is above what was signed for",
     "quoted": "a quote is the price of starting a batch, and its `max_fee` the documented bound",
     "deposit_fee": "a deposit paid the documented fee if it was credited or lacks only a memo, and otherwise at its release",
@@ -30,7 +32,8 @@ def check(facts):
         for at in (position - 1, position):
             caps.append(request["amount"] // max(1_000_000, balances(at) // terms.max_coins))
         most = min(inputs, max(caps), MAX_PARTS * max_inputs(terms) - 1)
-        return [price(terms, rate, request["script"], starts, further + starts) for further in range(most + 1)]
+        bare = (price(terms, rate, request["script"], starts, further + starts) for further in range(most + 1))
+        return [each + priority_fee(request) for each in bare]
 
     @cache
     def balances(position):
@@ -55,7 +58,7 @@ def check(facts):
         yield "capped", told == {request["fee"]} and request["fee"] <= request.get("max_fee", flat), (request, told)
         further = sum(len(facts.taken[part.txid][0].inputs) for part in paid.parts) - 1
         due = prices(request, position, price_rate[position - 1], paid.vout == 0, further)
-        yield "price", request["fee"] in due, (request, due[:5])
+        yield "priority" if priority_fee(request) else "price", request["fee"] in due, (request, due[:5])
     for request, answers in zip(facts.requests, facts.decisions):
         if facts.payee_of(request):
             continue

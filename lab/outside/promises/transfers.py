@@ -4,6 +4,8 @@ from itertools import pairwise, zip_longest
 
 from coincurve import PublicKeyXOnly
 
+from terms import priority_fee
+
 from .prices import price as price_of
 from .prices import rates
 
@@ -52,7 +54,7 @@ def decide(facts, request, position, rate):
         return "bad_destination", None
     if request["amount"] < (params.min_deposit if opens else 1):
         return "dust", None
-    price = price_of(params, rate, request["script"], opens, 2 * opens)
+    price = price_of(params, rate, request["script"], opens, 2 * opens) + priority_fee(request)
     if price > request.get("max_fee", params.withdrawal_fee):
         return "fee_too_low", price
     left = facts.balance_before(account, place) - request["amount"] - price
