@@ -2,7 +2,8 @@
 //!
 //! Checking a poll takes t signature checks, and an ordinary payout needs none, since its signers are a quorum
 //! themselves. So a member asks only for a transaction that it [may not sign yet](crate::Mandate::signers), or whose
-//! signers it cannot choose freely.
+//! signers it cannot choose freely. A sweep needs no such choice while enough sound members may sign, and every member
+//! coordinates one at the same moment.
 
 use std::collections::BTreeSet;
 
@@ -35,9 +36,9 @@ impl Polls {
         }
     }
 
-    pub fn reconcile(&mut self, step: &mut Step, is_coordinating: impl Fn(CeremonyId) -> bool) {
+    pub fn reconcile(&mut self, step: &mut Step, would_help: impl Fn(CeremonyId) -> bool) {
         if let Some(position) = step.confirmed.awaited().filter(|position| *position > self.asked)
-            && self.restricted.iter().any(|(key, holds_us_up)| *holds_us_up || is_coordinating(*key))
+            && self.restricted.iter().any(|(key, holds_us_up)| *holds_us_up || would_help(*key))
         {
             self.asked = position;
             step.act(Action::Confirm(position));

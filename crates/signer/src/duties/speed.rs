@@ -18,23 +18,6 @@ use crate::{
     timing::{BACKGROUND_SLACK, MIN_BACKGROUND_TIMEOUT},
 };
 
-/// How a peer has answered our background calls.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Speed {
-    last: Option<Duration>,
-    /// The reply that will count against it for longest: when it came, and how long it took. No quick one clears that.
-    worst: (Time, Duration),
-}
-
-impl Speed {
-    /// It has replied now to a call of that time.
-    pub fn note(&mut self, now: Time, asked: Time, members: usize) {
-        let reply = (now, now - asked);
-        self.last = Some(reply.1);
-        self.worst = std::cmp::max_by_key(self.worst, reply, |(at, took)| *at + *took * members as u32);
-    }
-}
-
 /// What a committee's members are measured against.
 pub(crate) struct Par {
     /// A reply that takes longer is late. It follows the others', so it covers distance, and a host where all are slow.

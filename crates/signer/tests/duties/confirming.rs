@@ -1,6 +1,6 @@
 //! A transaction is signed only once its block is confirmed, or if its signers are themselves a quorum.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use federation::Epoch;
 
@@ -79,6 +79,23 @@ fn coordinators_with_a_backlog_ask_for_no_poll_about_later_sweeps() {
     assert!(world.planned.len() > backlog);
     assert!(!world.polls.is_empty(), "the leaver may not sign without one");
     assert!(world.polls.iter().all(|(node, _)| *node == 0), "{:?}", world.polls);
+}
+
+#[test]
+fn a_sweep_asks_for_a_poll_only_once_too_few_of_those_that_stay_answer() {
+    let pollers = |lost: &[usize]| {
+        let mut world = World::funded(7, 8, 12_000);
+        world.waits_over(ms(500));
+        (world.loaded, world.polls_fail) = (false, true);
+        world.start_rotation(1..8);
+        world.run_until("the sweep", |world| world.planned.iter().any(|(_, it)| !it.is_payout()));
+        world.log_stalled = true;
+        lost.iter().for_each(|node| world.net.nodes[*node].paused = true);
+        world.run_for(ms(5_000));
+        BTreeSet::from_iter(world.polls.iter().map(|(node, _)| *node))
+    };
+    assert_eq!(pollers(&[]), [0].into(), "only the leaver needs one");
+    assert!(pollers(&[5, 6]).len() > 1);
 }
 
 #[test]
