@@ -9,7 +9,11 @@
 mod column;
 mod keys;
 
-use std::{io::Read, sync::Arc};
+use std::{
+    io::Read,
+    sync::{Arc, mpsc},
+    thread,
+};
 
 use bitcoin::Amount;
 use imbl::OrdMap;
@@ -29,7 +33,7 @@ pub(crate) const FIRST_FOUNDER: u32 = 1 << 31;
 /// are, the more of them share the writing of one page.
 pub const MAX_CHANGES: usize = 1 << 19;
 const RECORDS_PER_SLICE: usize = 4;
-const RECORDS_PER_READ: usize = 2_048;
+const RECORDS_PER_READ: usize = 8_192;
 
 /// Every account's balance.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -117,31 +121,46 @@ fn add_money(total: Amount, more: Amount) -> Result<Amount, BadBalances> {
     total.checked_add(more).filter(|sum| *sum <= Amount::MAX_MONEY).ok_or(BadBalances::Total)
 }
 
+/// About `count` records, and the sum of their balances.
+fn parse(
+    count: usize,
+    encoded: impl Iterator<Item = [u8; 40]>,
+) -> Result<(Vec<(Key, Amount)>, Amount), BadBalances> {
+    let (mut records, mut total) = (Vec::<(Key, Amount)>::new(), Amount::ZERO);
+    // Growing would copy the records, and so nearly double a node's peak of memory.
+    let _or_the_count_is_false = records.try_reserve_exact(count);
+    for record in encoded {
+        let account = Key(*record.first_chunk().expect("a record has 40 bytes"));
+        let balance = Amount::from_sat(u64::from_be_bytes(*record.last_chunk().expect("the same")));
+        if records.last().is_some_and(|(last, _)| *last >= account) {
+            return Err(BadBalances::Order(account));
+        }
+        total = add_money(total, balance)?;
+        records.push((account, balance));
+    }
+    Ok((records, total))
+}
+
 impl Accounts {
     /// Reads the opening balances that `expected` describes.
     pub fn opening(expected: &BalancesFile, mut file: impl Read) -> Result<Self, BadBalances> {
         if expected.accounts > FIRST_FOUNDER.into() {
             return Err(BadBalances::TooMany);
         }
-        let (count, mut records) = (expected.accounts as usize, Vec::<(Key, Amount)>::new());
-        // Growing would copy the records, and so nearly double a node's peak of memory.
-        let _or_the_count_is_false = records.try_reserve_exact(count);
-        let (mut total, mut hash, mut buffer) =
-            (Amount::ZERO, Sha256::new(), vec![[0; 40]; RECORDS_PER_READ]);
-        while records.len() < count {
-            let read = &mut buffer[..RECORDS_PER_READ.min(count - records.len())];
-            file.read_exact(read.as_flattened_mut())?;
-            hash.update(read.as_flattened());
-            for record in read {
-                let account = Key(*record.first_chunk().expect("a record has 40 bytes"));
-                let balance = Amount::from_sat(u64::from_be_bytes(*record.last_chunk().expect("the same")));
-                if records.last().is_some_and(|(last, _)| *last >= account) {
-                    return Err(BadBalances::Order(account));
-                }
-                total = add_money(total, balance)?;
-                records.push((account, balance));
+        let (count, mut hash) = (expected.accounts as usize, Sha256::new());
+        let (filled, buffers) = mpsc::sync_channel(4);
+        // A starting node waits for this. Reading and hashing take about as long as filling fresh memory does.
+        let (records, total) = thread::scope(|scope| {
+            let parser = scope.spawn(move || parse(count, buffers.into_iter().flatten()));
+            for first in (0..count).step_by(RECORDS_PER_READ) {
+                let mut buffer = vec![[0; 40]; RECORDS_PER_READ.min(count - first)];
+                file.read_exact(buffer.as_flattened_mut())?;
+                hash.update(buffer.as_flattened());
+                let Ok(()) = filled.send(buffer) else { break };
             }
-        }
+            drop(filled);
+            parser.join().expect("parsing never panics")
+        })?;
         if Digest(hash.finalize().into()) != expected.sha256 || total != expected.total {
             return Err(BadBalances::Mismatch);
         }

@@ -110,12 +110,14 @@ impl State {
                 self.young.credit_of.insert(account, left);
             }
         }
+        let before = self.young.coins.len();
         while let Some(&(place, _)) = self.young.coins.get_min()
             && place.0 + self.params.seasoning_blocks <= self.settled_height()
         {
             let (epoch, coin) = self.young.remove(&place);
             self.vault.add(epoch, coin);
         }
+        self.checkpoints.count_matured((before - self.young.coins.len()) as u64);
     }
 
     /// After a rewind, hands the coins of lost blocks to their pools, for `Vault::orphan` to set aside with the others.

@@ -311,6 +311,19 @@ fn a_flood_of_deposits_brings_a_snapshot_nearer_than_its_few_entries_would() {
 }
 
 #[test]
+fn so_do_coins_that_mature_though_the_log_says_nothing_of_them() {
+    let mut world = World::funded(Params { seasoning_blocks: 8, ..Params::default() }, &[BTC]);
+    world.pay(&world.address(0), &[100_000; 5_000], Some(Memo::Reserve));
+    world.settle();
+    let before = world.state.until_snapshot();
+    assert!(world.state.young_coins().count() >= 5_000);
+    world.advance(8);
+    assert_eq!(world.state.young_coins().count(), 0);
+    let counted = before - world.state.until_snapshot();
+    assert!((1_000..2_000).contains(&counted), "{counted}");
+}
+
+#[test]
 fn a_snapshot_writes_only_the_held_deposits_that_are_new() {
     let mut world = World::funded(Params::default(), &[BTC]);
     let mut hold = |count| {
