@@ -53,7 +53,7 @@ function drawFigures({ status, members, waits, reserves }) {
     "figures",
     figure("Active key", key ? `Epoch ${key.epoch}` : "None yet", key && `needs any ${key.threshold} of its ${key.members} signers`),
     figure("Withdrawals accepted", number(status.next_sequence), `${number(reserves.unsettled.count)} not yet settled${undone}`),
-    figure("Median wait now", median, p99),
+    figure("Median wait now", median, p99 + (waits.flooding ? ` · flooding accounts wait ${duration(waits.flooding.p50_ms)}` : "")),
     figure("Settled height", number(status.settled_height), `tip ${number(status.tip)} · ${feeRate(status)}`),
   );
 }

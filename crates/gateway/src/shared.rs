@@ -144,9 +144,11 @@ impl Gateway {
     /// The problem to answer with, at the newest position.
     pub fn problem(&self, fault: Fault) -> Problem {
         let is_unconfirmed = matches!(fault, Fault::CatchingUp) && self.present.unconfirmed_for().is_some();
+        // Anyone can be slow to send.
+        let is_ours = !matches!(fault, Fault::SlowBody);
         let (fault, view) = (if is_unconfirmed { Fault::Unconfirmed } else { fault }, self.view());
         let problem = fault.at(view.named(view.state.position()));
-        if problem.is_shed() || matches!(&*problem.code, "awaiting_signatures" | "limited") {
+        if is_ours && problem.is_shed() || matches!(&*problem.code, "awaiting_signatures" | "limited") {
             // The detail speaks to one client, and the verdict to operators.
             let why = match &*problem.code {
                 "limited" => "the outflow limit leaves some accounts too little for now",

@@ -3,17 +3,19 @@
 //! The log's own times give the stages from acceptance on. The last ends when the member that posts the signatures says that
 //! its Bitcoin node took them, or when the reports do, if those come first. No member's word or clock can move a time beyond the blocks around it.
 
+mod arrivals;
+pub(crate) mod attempt;
+
 use std::{
     collections::{BTreeMap, HashMap, VecDeque},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use client::api::{Stage, Wait, Waits, WithdrawalStatus};
-use federation::{
-    Event, Key, Planned, RequestId, Sequence, State, Timestamp, settlement::Report, transaction::Payment,
-};
+use federation::{Event, Key, Planned, Sequence, State, Timestamp, settlement::Report, transaction::Payment};
 use follower::Update;
 
+use self::arrivals::Arrivals;
 use crate::index::Snapshot;
 
 const HISTORY_MS: u64 = 600_000;
@@ -24,10 +26,8 @@ const LONGEST_NOW_MS: u64 = 60_000;
 const OVERDUE_MS: u64 = 1_000;
 /// Withdrawals are slow while a quarter were overdue in so many seconds of [`NOW_MS`]. A change of leader is over sooner.
 const SLOW_SECONDS: usize = 3;
-/// A request that was turned away is remembered for its client's next try for this long.
-const RETRY_WITHIN: Duration = Duration::from_secs(30);
-/// Further ones count from their acceptance.
-const MAX_ARRIVALS: usize = 1 << 17;
+/// The requests that came here stand for all, if they are at least one in so many.
+const SAMPLED: usize = 10;
 const BUSIEST: usize = 3;
 
 /// Kept in memory only. After a restart, the waits that have ended are those that the replay has brought back.
@@ -35,7 +35,7 @@ pub(crate) struct WaitHistory {
     /// The newest block's time, and when it came. So the log's clock runs on in a stall.
     clock: (Timestamp, Instant),
     gathering_ms: u64,
-    arrivals: HashMap<(Key, RequestId), Arrival>,
+    arrivals: Arrivals,
     /// The state machine bounds their number.
     waiting: BTreeMap<Sequence, Accepted>,
     second: Timestamp,
@@ -50,16 +50,13 @@ pub(crate) struct WaitHistory {
 #[derive(Clone, Default)]
 pub(crate) struct Pace {
     pub wait: Option<Wait>,
+    /// The wait of the accounts that flood this gateway.
+    pub flooding: Option<Wait>,
     pub is_slow: bool,
-    /// The accounts with most of those withdrawals, by the log, each with its count. They are counted only in trouble.
+    /// The accounts with most of those withdrawals, each with its count. They are counted only in trouble.
     pub busiest: Vec<(Key, u64)>,
-}
-
-/// A request that has come to this gateway, and has no decision.
-struct Arrival {
-    first: Instant,
-    last: Instant,
-    turned_away: Option<Instant>,
+    /// Of how many in all.
+    pub withdrawals: u64,
 }
 
 struct Accepted {
@@ -69,17 +66,22 @@ struct Accepted {
     sample: Sample,
 }
 
-/// One withdrawal's time in each stage. Its account is known once the log has checked its signature.
+/// One withdrawal's time in each stage. After a restart, its account is unknown.
 #[derive(Clone, Copy, Default)]
 struct Sample {
     account: Option<Key>,
+    /// Whether it came to this gateway. Otherwise it counts from its acceptance.
+    is_ours: bool,
     ms: [u64; Stage::ALL.len()],
 }
 
-impl Arrival {
-    fn sample(&self, until: Instant) -> Sample {
-        let ms = |span: Duration| span.as_millis() as u64;
-        Sample { account: None, ms: [ms(self.last - self.first), ms(until - self.last), 0, 0, 0] }
+impl Sample {
+    /// Without the time that it spent behind its own account's flood.
+    fn fair(mut self, arrivals: &Arrivals) -> Self {
+        if arrivals.is_flooding(&self) {
+            self.ms[..Stage::Batch as usize].fill(0);
+        }
+        self
     }
 }
 
@@ -125,22 +127,6 @@ impl WaitHistory {
         Self { clock: (state.now(), now), gathering_ms, arrivals, waiting, second, ended, past, present }
     }
 
-    /// A try of this request has come.
-    pub fn arrived(&mut self, request: (Key, RequestId), now: Instant) {
-        if self.arrivals.len() < MAX_ARRIVALS || self.arrivals.contains_key(&request) {
-            let first = self.arrivals.get(&request).map_or(now, |it| it.first);
-            self.arrivals.insert(request, Arrival { first, last: now, turned_away: None });
-        }
-    }
-
-    /// That try is over. The request goes on waiting only if it was turned away for want of speed or room.
-    pub fn left(&mut self, request: &(Key, RequestId), turned_away: Option<Instant>) {
-        match self.arrivals.get_mut(request).filter(|_| turned_away.is_some()) {
-            Some(arrival) => arrival.turned_away = turned_away,
-            None => drop(self.arrivals.remove(request)),
-        }
-    }
-
     /// Takes one block, at this Unix time. Only `live` waits go to the metrics, where a replay would look like a burst.
     pub fn take(&mut self, update: &Update, (now, unix): (Instant, Timestamp), live: bool) {
         let (state, time) = (&update.state, update.state.now());
@@ -148,15 +134,13 @@ impl WaitHistory {
         for event in &update.events {
             match event {
                 Event::Accepted { request, sequence, .. } => {
-                    let arrival = self.arrivals.remove(&(request.account, request.id));
-                    let mut ms = arrival.map(|it| it.sample(now).ms).unwrap_or_default();
+                    let elsewhere = Sample { account: Some(request.account), ..Sample::default() };
+                    let mut sample =
+                        self.arrivals.accepted(&(request.account, request.id), now).unwrap_or(elsewhere);
                     // The later stages count from the block's time, so its way to us is no part of this one.
-                    ms[Stage::Acceptance as usize] =
-                        ms[Stage::Acceptance as usize].saturating_sub(unix.since(time));
-                    self.waiting.insert(
-                        *sequence,
-                        Accepted::new(time, Sample { account: Some(request.account), ms }),
-                    );
+                    let acceptance = &mut sample.ms[Stage::Acceptance as usize];
+                    *acceptance = acceptance.saturating_sub(unix.since(time));
+                    self.waiting.insert(*sequence, Accepted::new(time, sample));
                 }
                 Event::Planned { transaction } => self.enter(transaction, Stage::Signing, time),
                 // A payout can settle before most members have reported it.
@@ -191,7 +175,9 @@ impl WaitHistory {
     fn end(&mut self, payout: &Planned, at: Timestamp, live: bool) {
         let histogram = live.then(|| metrics::histogram!("federation_withdrawal_wait_seconds"));
         for sample in ends(payout).filter_map(|it| Some(self.waiting.remove(&it)?.sample(at))) {
-            histogram.iter().for_each(|it| it.record(sample.ms.iter().sum::<u64>() as f64 / 1e3));
+            histogram
+                .iter()
+                .for_each(|it| it.record(sample.fair(&self.arrivals).ms.iter().sum::<u64>() as f64 / 1e3));
             self.ended.push_back((self.second, sample));
         }
     }
@@ -206,18 +192,15 @@ impl WaitHistory {
         if time.since(self.second) < 1_000 {
             return;
         }
-        self.arrivals.retain(|_, it| now - it.turned_away.unwrap_or(now) < RETRY_WITHIN);
-        // A client may have given up, so its request goes on waiting only for a moment, and only if it has come back before.
-        let asking = self.arrivals.values().map(|it| (it, it.turned_away.unwrap_or(now)));
-        let asking = asking.filter(|(_, seen)| (now - *seen).as_secs() < 3);
-        let asking = asking.map(|(it, seen)| it.sample(if it.last > it.first { now } else { seen }));
+        let asking = Vec::from_iter(self.arrivals.waiting(now));
         let unpaid = self.waiting.values().map(|it| it.sample(time)).chain(asking);
-        let overdue = Vec::from_iter(unpaid.filter(|it| self.is_overdue(it)));
+        let (flood, others): (Vec<_>, Vec<_>) =
+            unpaid.filter(|it| self.is_overdue(it)).partition(|it| self.arrivals.is_flooding(it));
+        let fair = flood.iter().map(|it| it.fair(&self.arrivals)).filter(|it| self.is_overdue(it));
+        let overdue = Vec::from_iter(fair.chain(others.iter().copied()));
 
         let last = self.ended.iter().rev().take_while(|it| it.0 == self.second).map(|it| &it.1);
-        let (all, late) = (last.clone().count(), last.clone().filter(|it| self.is_overdue(it)).count());
-        let is_slow = 4 * (late + overdue.len()) >= all + overdue.len();
-        self.past.extend(self.sum_up(last, &overdue).map(|wait| (wait, is_slow)));
+        self.past.extend(self.typical(last, &overdue));
         while self.past.pop_front_if(|(second, _)| time.since(second.time) > HISTORY_MS).is_some() {}
         let span_ms = LONGEST_NOW_MS.min(NOW_MS + self.gathering_ms);
         while self.ended.pop_front_if(|(second, _)| self.second.since(*second) + 1_000 > span_ms).is_some() {}
@@ -225,11 +208,22 @@ impl WaitHistory {
         let recent = self.past.iter().rev().take_while(|(it, _)| self.second.since(it.time) < NOW_MS);
         let (ended, mut counts) = (self.ended.iter().map(|it| &it.1), HashMap::<Key, u64>::new());
         let is_slow = recent.filter(|(_, is_slow)| *is_slow).count() >= SLOW_SECONDS;
-        if is_slow || self.arrivals.values().any(|it| it.turned_away.is_some()) {
-            let accounts = ended.clone().chain(&overdue).filter_map(|it| it.account);
+        if is_slow || self.arrivals.is_crowded() {
+            let accounts = ended.clone().chain(&flood).chain(&others).filter_map(|it| it.account);
             accounts.for_each(|it| *counts.entry(it).or_default() += 1);
         }
-        self.present = Pace { wait: self.sum_up(ended, &overdue), is_slow, busiest: busiest(counts) };
+        let wait = self.typical(ended.clone(), &overdue).map(|(wait, _)| wait);
+        let flooding = ended.filter(|it| self.arrivals.is_flooding(it));
+        let counts_of_flood = (flooding.clone().count(), flood.len());
+        let flooding = self.sum_up(flooding.chain(&flood).filter(|it| it.is_ours).copied(), counts_of_flood);
+        let withdrawals = counts.values().sum();
+        self.present = Pace {
+            wait,
+            flooding: flooding.map(|(wait, _)| wait),
+            is_slow,
+            withdrawals,
+            busiest: busiest(counts),
+        };
         self.second = Timestamp(time.0 - time.0 % 1_000);
     }
 
@@ -243,26 +237,46 @@ impl WaitHistory {
         self.excess(sample).iter().sum::<u64>() > OVERDUE_MS
     }
 
-    fn sum_up<'a>(&self, ended: impl Iterator<Item = &'a Sample>, overdue: &'a [Sample]) -> Option<Wait> {
-        let (mut waits, mut sums) = (Vec::new(), [(0, 0); Stage::ALL.len()]);
-        for sample in ended.chain(overdue) {
+    /// What a client meets that floods nothing. Only a request that came here shows its whole wait, so those stand for all if they can.
+    fn typical<'a>(
+        &self,
+        ended: impl Iterator<Item = &'a Sample> + Clone,
+        overdue: &'a [Sample],
+    ) -> Option<(Wait, bool)> {
+        let (counts, all) = ((ended.clone().count(), overdue.len()), ended.chain(overdue));
+        let modest = Vec::from_iter(all.clone().filter(|it| !self.arrivals.is_flooding(it)));
+        let needs_all = SAMPLED * modest.iter().filter(|it| it.is_ours).count() < modest.len();
+        let chosen = modest.into_iter().filter(|it| it.is_ours || needs_all).copied();
+        self.sum_up(chosen, counts).or_else(|| self.sum_up(all.map(|it| it.fair(&self.arrivals)), counts))
+    }
+
+    /// The figures of these samples, which stand for so many ended and overdue waits, and whether a quarter of them are late.
+    fn sum_up(
+        &self,
+        samples: impl Iterator<Item = Sample>,
+        (count, overdue): (usize, usize),
+    ) -> Option<(Wait, bool)> {
+        let (mut waits, mut sums, mut late) = (Vec::new(), [(0, 0); Stage::ALL.len()], 0);
+        for sample in samples {
             waits.push(sample.ms.iter().sum::<u64>());
-            for (sum, (ms, excess)) in sums.iter_mut().zip(sample.ms.iter().zip(self.excess(sample))) {
+            late += usize::from(self.is_overdue(&sample));
+            for (sum, (ms, excess)) in sums.iter_mut().zip(sample.ms.iter().zip(self.excess(&sample))) {
                 *sum = (sum.0 + ms, sum.1 + excess);
             }
         }
         let (all, max_ms) = (waits.len(), *waits.iter().max()?);
         let mut rank = |percent: usize| *waits.select_nth_unstable((all * percent).div_ceil(100) - 1).1;
-        Some(Wait {
+        let wait = Wait {
             time: self.second,
-            count: (all - overdue.len()) as u64,
-            overdue: overdue.len() as u64,
+            count: count as u64,
+            overdue: overdue as u64,
             p50_ms: rank(50),
             p99_ms: rank(99),
             max_ms,
             stages_ms: Stage::ALL.map(|it| (it, sums[it as usize].0 / all as u64)).into(),
             stage: Stage::ALL.into_iter().max_by_key(|it| sums[*it as usize].1)?,
-        })
+        };
+        Some((wait, 4 * late >= all))
     }
 
     pub fn pace(&self) -> Pace {
@@ -276,6 +290,7 @@ impl WaitHistory {
             waiting: self.waiting.len() as u64,
             oldest_waiting_ms: self.waiting.values().next().map_or(0, |it| self.time(now).since(it.time)),
             now: self.present.wait.clone(),
+            flooding: self.present.flooding.clone(),
             items: self.past.iter().map(|(second, _)| second.clone()).collect(),
         }
     }

@@ -8,8 +8,9 @@ use utoipa::ToSchema;
 
 use crate::words::delay;
 
-/// How long recent withdrawals waited: from a request's first arrival at this gateway, or else from the block that accepted
-/// it, until a member's Bitcoin node took its payout. One that is a second overdue counts as it has waited so far.
+/// How long recent withdrawals waited: from a valid request's first arrival at this gateway, until a member's Bitcoin node took
+/// its payout. One that is a second overdue counts as it has waited so far. If under a tenth came here, the others count too,
+/// from the block that accepted them. Accounts that flood this gateway are left out, or if no other asks, count from that block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Waits {
     /// The log position that this answer reflects.
@@ -22,6 +23,9 @@ pub struct Waits {
     pub oldest_waiting_ms: u64,
     /// Over the last ten seconds, and the time for which a batch gathers. Null if no wait has ended or been overdue in those.
     pub now: Option<Wait>,
+    /// The same for the accounts that flood: those that it has lately turned away while several of their own requests waited.
+    #[serde(default)]
+    pub flooding: Option<Wait>,
     /// The seconds of the last ten minutes in which waits ended or were overdue, oldest first.
     pub items: Vec<Wait>,
 }

@@ -133,11 +133,14 @@ impl Signers {
     /// What to do for those that run, if anything, and whether any other is missing.
     pub fn remedies(&self) -> (Vec<&'static str>, bool) {
         let has = |wanted| !self.troubled(|it| it == wanted).is_empty();
-        let lacks_links = has(Trouble::Unreached) || self.keys.iter().any(Standing::has_costly_cuts);
         let all = [
             (has(Trouble::Ledger), "Have the operators see to the Bitcoin nodes that are named."),
             (has(Trouble::NoShare), "Restore the newest backup of a key file that lacks its share."),
-            (lacks_links, "Mend the paths between the signers."),
+            (
+                has(Trouble::Unreached),
+                "Have the operator of a signer that is not reached see to it, and to its paths.",
+            ),
+            (self.keys.iter().any(Standing::has_costly_cuts), "Mend the paths between the signers."),
         ];
         let is_other = |it| !matches!(it, Trouble::Ledger | Trouble::NoShare | Trouble::Unreached);
         (all.iter().filter(|it| it.0).map(|it| it.1).collect(), !self.troubled(is_other).is_empty())
@@ -200,7 +203,8 @@ impl Standing {
     fn cuts(&self, of: fn(&Seat) -> &[usize]) -> String {
         let sentence = |seat: &Seat| {
             let from: Vec<_> = self.able_among(of(seat)).map(String::as_str).collect();
-            (!from.is_empty()).then(|| format!(" {} has no link from {}.", seat.name, from.join(", ")))
+            (!from.is_empty())
+                .then(|| format!(" {} says that it has no link from {}.", seat.name, from.join(", ")))
         };
         self.seats.iter().filter(|it| it.is_able()).filter_map(sentence).collect()
     }
@@ -228,7 +232,7 @@ impl Seat {
             lasting.retain(|seat| earlier.unlinked.contains(seat));
         }
         let lasting = lasting.iter().map(|seat| usize::from(seat.0));
-        let cut =
+        let cut: Vec<_> =
             lasting.filter(|at| members.get(*at).is_some_and(|it| roll.answers(&it.identity))).collect();
         // It counted every peer that the log calls present, and so those that have just died.
         let is_unreached = || {
@@ -236,6 +240,10 @@ impl Seat {
             let cut_off = unlinked.iter().map(|at| &members[*at]).filter(runs).count();
             2 * cut_off >= members.iter().filter(runs).count()
         };
+        // Then the fault is its own, or it lies, and to list the others would blame them.
+        let others =
+            members.iter().filter(|it| it.identity != identity && roll.answers(&it.identity)).count();
+        let lacks_most = cut.len() > 1 && 3 * cut.len() > 2 * others;
         let trouble = match () {
             () if roll.silent.contains(&identity) => Some(Trouble::Absent),
             () if state.differs(&identity) => Some(Trouble::StateDiffers),
@@ -243,7 +251,9 @@ impl Seat {
             () if !state.is_present(&identity) && roll.answers(&identity) => Some(Trouble::Unreported),
             () if !state.is_present(&identity) => Some(Trouble::Absent),
             () if !has_proven(state, record, &identity) => Some(Trouble::Unproven),
-            () if report.is_some_and(|report| !report.cannot_sign(record.epoch)) => None,
+            () if report.is_some_and(|report| !report.cannot_sign(record.epoch)) => {
+                lacks_most.then_some(Trouble::Unreached)
+            }
             () if said.lacks_share => Some(Trouble::NoShare),
             () if said.has_ledger_fault => Some(Trouble::Ledger),
             () if unlinked.is_empty() => Some(Trouble::Other),
@@ -318,7 +328,36 @@ fn split(state: &State) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use federation::{
+        Statement,
+        settlement::{Report, Troubles},
+    };
+    use threshold::MemberIndex;
+
     use super::*;
+    use crate::world::World;
+
+    /// Bug 965.
+    #[test]
+    fn a_member_that_denies_its_links_gets_no_other_named() {
+        for denied in 1..=3 {
+            let mut world = World::small();
+            world.step();
+            let troubles =
+                Troubles { unlinked: (1..=denied).map(MemberIndex).collect(), ..Troubles::default() };
+            world.say(
+                0,
+                Statement::Report(Report { unable: troubles.notes(Epoch(0)), ..world.honest_report() }),
+            );
+            world.step();
+            let cards = &world.state.active().unwrap().committee.members;
+            let roll = Roll { running: cards.iter().map(|it| it.identity).collect(), ..Roll::default() };
+            let signers = Signers::new(&world.state, roll);
+            let said = signers.explain(&signers.keys[0], "lacks").unwrap_or_default();
+            let named = Vec::from_iter(cards.iter().map(|it| said.contains(&it.name)));
+            assert_eq!(named, [denied == 3, false, false, false], "{said}");
+        }
+    }
 
     /// Of a key of 5-of-7, whose seats are numbered from 1.
     fn margin_with(down: &[usize], cuts: &[(usize, usize)]) -> i32 {

@@ -51,12 +51,14 @@ pub(super) fn withdrawals(pace: &Pace, nodes: Option<&str>, are_needed: bool) ->
 }
 
 /// A sentence on who asks most, after a space, if anyone does.
-pub(super) fn accounts(Pace { wait, busiest, .. }: &Pace) -> String {
-    let all = wait.as_ref().map_or(0, |it| it.count + it.overdue);
+pub(super) fn accounts(Pace { flooding, withdrawals, busiest, .. }: &Pace) -> String {
+    let flood = flooding
+        .iter()
+        .map(|wait| format!(" Accounts that flood this gateway wait behind their own requests: {wait}."));
     let each = Vec::from_iter(busiest.iter().map(|(account, count)| format!("{account} has {count}")));
     if each.is_empty() {
         String::new()
     } else {
-        format!(" Of the last {all} withdrawals, {}.", each.join(", "))
+        format!(" Of the last {withdrawals} withdrawals, {}.{}", each.join(", "), String::from_iter(flood))
     }
 }

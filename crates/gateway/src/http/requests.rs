@@ -3,37 +3,9 @@
 use std::time::Instant;
 
 use axum::Json;
-use client::api::{Accepted, Problem, RequestKind, SignedRequest, UsedOrder};
-use federation::{Key, RequestId};
 
-use super::Shared;
-use crate::{
-    gauges,
-    index::{Decision, Outcome},
-    problem::Fault,
-    view::View,
-};
-
-/// One try of a withdrawal, as the [waits](crate::waits) see it. It ends when this is dropped, as when its client hangs up.
-struct Attempt<'a> {
-    gateway: &'a Shared,
-    request: (Key, RequestId),
-    turned_away: Option<Instant>,
-}
-
-impl<'a> Attempt<'a> {
-    fn new(gateway: &'a Shared, request: &SignedRequest, now: Instant) -> Self {
-        let request = (request.account, request.id);
-        gateway.waits.lock().arrived(request, now);
-        Self { gateway, request, turned_away: None }
-    }
-}
-
-impl Drop for Attempt<'_> {
-    fn drop(&mut self) {
-        self.gateway.waits.lock().left(&self.request, self.turned_away);
-    }
-}
+use super::policies;
+use crate::{gauges, shared::Shared, waits::attempt::Attempt};
 
 pub(super) async fn decide(
     gateway: &Shared,
@@ -41,14 +13,9 @@ pub(super) async fn decide(
     kind: RequestKind,
 ) -> Result<Json<Accepted>, Problem> {
     let arrived = Instant::now();
-    let mut attempt = (kind == RequestKind::Withdrawal).then(|| Attempt::new(gateway, request, arrived));
-    let mut answer = gateway.submit(request, kind).await;
-    if let (Some(attempt), Err(problem)) = (&mut attempt, &answer)
-        && (problem.is_shed()
-            || matches!(&*problem.code, "catching_up" | "undecided" | "awaiting_signatures"))
-    {
-        attempt.turned_away = Some(Instant::now());
-    }
+    let mut attempt = Attempt::new(&gateway.waits, arrived);
+    let mut answer = gateway.submit(request, kind, &mut attempt).await;
+    attempt.end(answer.as_ref().err());
     if let (Err(problem), Some(order)) = (&mut answer, request.terms.as_ref().and_then(|terms| terms.order))
         && problem.code == "order_used"
     {

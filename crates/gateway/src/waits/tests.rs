@@ -1,6 +1,11 @@
-use federation::Amount;
+use std::{ops::Range, time::Duration};
 
-use super::*;
+use federation::{Amount, Request};
+
+use super::{
+    arrivals::{End, Id},
+    *,
+};
 use crate::{
     index::{
         Index,
@@ -23,10 +28,20 @@ impl Clocked {
         self.1 + Duration::from_millis(ms)
     }
 
-    fn arrive(&mut self, number: u64, ms: u64) -> (Key, RequestId) {
-        let name = (request(number).account, request(number).id);
-        self.0.arrived(name, self.at(ms));
-        name
+    fn arrive(&mut self, number: u64, ms: u64) {
+        self.0.arrivals.valid(id(number), name(number), self.at(ms));
+    }
+
+    /// A try that came at that time ends 10 ms later.
+    fn leave(&mut self, number: u64, ms: u64, end: End) {
+        self.0.arrivals.left(id(number), name(number), (self.at(ms), self.at(ms + 10)), end);
+    }
+
+    /// Accepts these in the block of that second, and pays them in the next.
+    fn pay(&mut self, numbers: Range<u64>, second: u64) -> Pace {
+        self.block(second, numbers.clone().map(accepted).collect());
+        self.block(second + 1, vec![Event::Broadcast { transaction: payout(numbers) }]);
+        self.pace_after(second + 2..second + 3)
     }
 
     /// It takes 50 ms to get here.
@@ -35,21 +50,38 @@ impl Clocked {
         self.0.take(&testing::update(second, &[], events), (self.at(ms), Timestamp(ms)), false);
     }
 
-    fn pace_after(&mut self, seconds: std::ops::Range<u64>) -> Pace {
+    fn pace_after(&mut self, seconds: Range<u64>) -> Pace {
         seconds.for_each(|second| self.0.advance(self.at(1_000 * second + 50)));
         self.0.pace()
     }
 }
 
+/// Those from 100 on have an account each, and all others share one.
+fn asked(number: u64) -> Request {
+    let account = if number < 100 { request(number).account } else { Key([number as u8; 32]) };
+    Request { account, ..request(number) }
+}
+
+fn id(number: u64) -> Id {
+    (asked(number).account, asked(number).id)
+}
+
+fn name(number: u64) -> [u8; 32] {
+    [number as u8; 32]
+}
+
 fn accepted(number: u64) -> Event {
-    Event::Accepted { request: request(number), sequence: Sequence(number), fee: Amount::ZERO, parts: 1 }
+    Event::Accepted { request: asked(number), sequence: Sequence(number), fee: Amount::ZERO, parts: 1 }
+}
+
+fn figures(wait: Option<Wait>) -> Option<(u64, u64, u64)> {
+    wait.map(|it| (it.count, it.p50_ms, it.p99_ms))
 }
 
 #[test]
 fn a_wait_runs_from_the_first_try_and_its_stages_add_up() {
     let mut it = Clocked::new();
-    let name = it.arrive(0, 100);
-    it.0.left(&name, Some(it.at(110)));
+    it.leave(0, 100, End::NoRoom);
     it.arrive(0, 700);
     it.block(1, vec![accepted(0)]);
     it.block(2, vec![Event::Planned { transaction: payout(0..1) }]);
@@ -75,9 +107,63 @@ fn waits_grow_while_no_block_comes_and_the_alarm_ends_after_them() {
 #[test]
 fn a_request_that_is_refused_or_given_up_counts_for_nothing() {
     let mut it = Clocked::new();
-    let (refused, given_up) = (it.arrive(0, 0), it.arrive(1, 0));
-    it.0.left(&refused, None);
-    it.0.left(&given_up, Some(it.at(10)));
+    for (number, end) in [(0, End::Answered), (1, End::Pending)] {
+        it.arrive(number, 0);
+        it.leave(number, 0, end);
+    }
     assert!((1..40).all(|second| it.pace_after(second..second + 1).wait.is_none()));
-    assert!(it.0.arrivals.is_empty());
+    assert!(!it.0.arrivals.is_crowded());
+}
+
+#[test]
+fn junk_that_keeps_coming_back_never_waits() {
+    let mut it = Clocked::new();
+    for second in 0..20 {
+        it.leave(0, 1_000 * second, End::NoRoom);
+        assert_eq!(it.pace_after(second + 1..second + 2).wait, None);
+    }
+}
+
+#[test]
+fn no_copy_or_forgery_of_a_request_changes_its_wait() {
+    let mut it = Clocked::new();
+    let forged = |it: &mut Clocked, ms, end| it.0.arrivals.left(id(0), name(1), (it.at(ms), it.at(ms)), end);
+    forged(&mut it, 0, End::NoRoom);
+    it.arrive(0, 1_400);
+    forged(&mut it, 1_500, End::Answered);
+    // Whoever sent this copy hangs up.
+    it.arrive(0, 1_600);
+    it.leave(0, 1_600, End::Pending);
+    assert_eq!(figures(it.pay(0..1, 2).wait), Some((1, 1_600, 1_600)));
+}
+
+#[test]
+fn a_flood_waits_apart_from_the_others() {
+    let flooded = || {
+        let mut it = Clocked::new();
+        (0..100).for_each(|number| it.arrive(number, 0));
+        it.leave(99, 0, End::NoRoom);
+        it
+    };
+    let mut it = flooded();
+    assert!(!it.pace_after(1..5).is_slow);
+    it.arrive(100, 4_900);
+    let Pace { wait, flooding, busiest, withdrawals, .. } = it.pay(0..101, 5);
+    assert_eq!((figures(wait), figures(flooding)), (Some((101, 1_100, 1_100)), Some((100, 6_000, 6_000))));
+    assert_eq!((busiest[0], withdrawals), ((asked(0).account, 100), 101));
+
+    // If nobody else asks, it still shows that nothing is signed.
+    let mut it = flooded();
+    it.block(5, (0..100).map(accepted).collect());
+    let Pace { wait, is_slow, .. } = it.pace_after(6..12);
+    assert_eq!((figures(wait), is_slow), (Some((0, 6_000, 6_000)), true));
+}
+
+#[test]
+fn requests_that_came_here_stand_for_all_unless_they_are_few() {
+    for (ours, expected) in [(10, (50, 1_400, 1_400)), (1, (50, 1_000, 1_400))] {
+        let mut it = Clocked::new();
+        (100..100 + ours).for_each(|number| it.arrive(number, 600));
+        assert_eq!(figures(it.pay(100..150, 1).wait), Some(expected));
+    }
 }
