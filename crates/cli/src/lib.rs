@@ -146,7 +146,8 @@ pub fn main<C: Subcommand>(run: fn(C) -> anyhow::Result<()>) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             // It may quote a stranger's file, or a gateway.
-            eprintln!("error: {}", print::harmless(service::logins::without_logins(&error)));
+            let error = print::harmless(service::logins::without_logins(&error));
+            service::logging::say_at_last(&format!("error: {error}"));
             ExitCode::FAILURE
         }
     }

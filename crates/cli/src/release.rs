@@ -9,6 +9,7 @@ use std::{
 
 use federation::{RULES, Rules, rules::OtherRules};
 use operator::scratch::Scratch;
+use service::logging::say_at_last;
 
 use crate::overrides::{self, Overrides};
 
@@ -60,7 +61,7 @@ pub(crate) fn hand_over_with(error: anyhow::Error, more: &[&OsStr], overrides: &
     }
     let started_as = started_as();
     let program = file_for(rules, &started_as).unwrap_or(release.as_ref());
-    eprintln!("handing over to {}", program.display());
+    say_at_last(&format!("handing over to {}", program.display()));
     let mut command = Command::new(program);
     command.arg0(&release).env(STARTED_AS, &started_as);
     command.env(WENT_BACK_TO, went_back_to).envs(replica::for_the_next_release());
@@ -75,7 +76,8 @@ pub(crate) fn start_anew() {
     if last.is_some_and(|last| now.abs_diff(last) < LEAST_RUN_MS) {
         return;
     }
-    eprintln!("cannot start anew: {}", the_same_again().env(STARTED_ANEW_AT, now.to_string()).exec());
+    let failure = the_same_again().env(STARTED_ANEW_AT, now.to_string()).exec();
+    say_at_last(&format!("cannot start anew: {failure}"));
 }
 
 /// If the error is that a cut has come, starts anew, so that nothing in memory is left of a dropped branch.
@@ -90,7 +92,7 @@ fn the_same_again() -> Command {
     let mut command = this_command();
     // A rebuild may have to pass through the earlier releases again.
     command.env_remove(WENT_BACK_TO).envs(replica::for_the_next_release());
-    eprintln!("starting anew");
+    say_at_last("starting anew");
     command
 }
 

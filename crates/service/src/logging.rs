@@ -24,6 +24,18 @@ const DEFAULT_FILTER: &str = "info,commonware=warn";
 const QUEUED_LINES: usize = 4_096;
 /// A caller waits this long for its line to be written, so that an exit or a kill just afterwards loses nothing.
 const WRITTEN_WITHIN: Duration = Duration::from_millis(100);
+/// What a process says as it ends is worth a longer wait.
+pub(crate) const LAST_WORDS_WITHIN: Duration = Duration::from_secs(3);
+
+/// Writes a line just before the process ends or is replaced, which a reader that hangs must not prevent.
+pub fn say_at_last(line: &str) {
+    let (line, (written, is_written)) = (format!("{line}\n"), sync_channel(1));
+    let write = move || drop((stderr().write_all(line.as_bytes()), written.send(())));
+    match thread::Builder::new().spawn(write.clone()) {
+        Ok(_) => drop(is_written.recv_timeout(LAST_WORDS_WITHIN)),
+        Err(_) => write(),
+    }
+}
 
 /// Starts logging. Later calls do nothing.
 pub fn init() {

@@ -48,3 +48,23 @@ fn a_log_that_nobody_reads_stops_no_work_and_says_what_it_has_lost() {
     assert!(notice.ends_with(&format!("did not keep up lines={}", LINES - kept)), "{kept}, and {notice}");
     assert!(logger.wait().unwrap().success());
 }
+
+/// Bug 801.
+#[test]
+fn a_process_ends_although_nobody_reads_its_last_words() {
+    if let Ok(end) = std::env::var("ENDS_WITH") {
+        service::exit_on_panic();
+        let more_than_a_pipe_holds = "word ".repeat(1 << 18);
+        assert!(end == "an error", "{more_than_a_pipe_holds}");
+        service::logging::say_at_last(&more_than_a_pipe_holds);
+        std::process::exit(1);
+    }
+    for (end, code) in [("an error", 1), ("a panic", 101)] {
+        let mut process = Command::new(std::env::current_exe().unwrap());
+        process.args(["last_words", "--nocapture"]).env("ENDS_WITH", end);
+        let mut process = process.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let (_unread, (tell, has_ended)) = (process.stderr.take(), mpsc::channel());
+        std::thread::spawn(move || tell.send(process.wait().unwrap().code()));
+        assert_eq!(has_ended.recv_timeout(Duration::from_secs(60)), Ok(Some(code)), "{end}");
+    }
+}
