@@ -76,15 +76,20 @@ impl State {
         self.young.tallies.entry(epoch).or_default().add(coin.amount);
     }
 
-    /// For a forecast: as if the blocks that have not settled held the same deposits as the last ones that have.
-    pub(crate) fn presume_unsettled_deposits(&mut self) {
+    /// For a forecast: as if the blocks that have not settled held the same deposits as the last ones that have. Gives those coins.
+    pub(crate) fn presume_unsettled_deposits(&mut self) -> BTreeMap<OutPoint, Amount> {
+        let mut presumed = BTreeMap::new();
         let (settled, blocks) = (self.settled_height(), self.tip().since(self.settled_height()));
         let newest_first = self.young.coins.clone().into_iter().rev();
         for ((height, old), (epoch, coin)) in newest_first.take_while(|((at, _), _)| *at + blocks > settled) {
             let outpoint = OutPoint { vout: !old.vout, ..old };
             self.young.coins.insert((height + blocks, outpoint), (epoch, Coin { outpoint, ..coin }));
             self.young.tallies.entry(epoch).or_default().add(coin.amount);
+            presumed.extend(
+                (epoch < self.active_epoch() && !self.is_retired(epoch)).then_some((outpoint, coin.amount)),
+            );
         }
+        presumed
     }
 
     /// What an account may withdraw now, fees included: its balance, less the credit for coins that are young.

@@ -144,8 +144,10 @@ fn ceremony_steps(ceremony: &Ceremony) -> Vec<Step> {
 
 /// The blocks since the forecast, of those that it gave until retirement.
 fn forecast_step(status: &Status, forecast: &Forecast) -> Option<Step> {
-    let left: u64 =
-        status.sweeps.iter().map(|it| it.remaining.count + it.in_flight.count).reduce(|a, b| a + b)?;
+    // Young coins may have come after the forecast, and are not late while they must wait.
+    let left =
+        status.sweeps.iter().map(|it| it.remaining.count.saturating_sub(it.young.count) + it.in_flight.count);
+    let left: u64 = left.reduce(|a, b| a + b)?;
     let is_moved = left * 99 <= status.sweeps.iter().map(|it| it.swept.count).sum::<u64>();
     let by = |height: Option<Height>| height.map_or("(not in sight)".into(), |it| it.to_string());
     let [value, coins, retired] = [forecast.value_moved, forecast.coins_moved, forecast.retired].map(by);

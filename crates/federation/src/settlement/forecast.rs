@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use bitcoin::{Amount, BlockHash, hashes::Hash};
+use bitcoin::{Amount, BlockHash, OutPoint, hashes::Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -23,7 +23,7 @@ use crate::{
 pub struct Forecast {
     /// The ledger's height at that moment.
     pub tip: Height,
-    /// The height by which 99% of what old keys held then has moved, by value. Null, as are the next two, if that takes over 5,000 blocks.
+    /// The height by which 99% of what old keys held in the books then has moved, by value. Null, as are the next two, if that takes over 5,000 blocks.
     pub value_moved: Option<Height>,
     /// The same by the number of coins.
     pub coins_moved: Option<Height>,
@@ -39,6 +39,9 @@ impl Forecast {
     pub const HORIZON_BLOCKS: u64 = 5_000;
 }
 
+/// Payouts take coins for this many blocks. By then the new key has enough to pay alone, or the sweep waits for far longer.
+const PAYING_BLOCKS: u64 = 64;
+
 /// The ledger's blocks that have not settled, with our transactions in them.
 type Unsettled = BTreeMap<Height, Vec<Arc<Planned>>>;
 
@@ -52,30 +55,43 @@ impl State {
         ceremony.epoch = active.epoch + 1;
         let key_id = next.epochs.watch(active.group_key, ceremony.epoch);
         next.activate(&ceremony, key_id);
-        next.presume_unsettled_deposits();
-        next.forecast()
+        let presumed = next.presume_unsettled_deposits();
+        next.forecast_beside(presumed)
     }
 
     /// The handover that is under way, if one is. Nothing can be foreseen in a halt.
     pub fn forecast(&self) -> Option<Forecast> {
+        self.forecast_beside(BTreeMap::new())
+    }
+
+    /// The `presumed` coins take time and money like any. But they are no part of the 99%, which a guess of a few coins could
+    /// move by all the time that young coins wait.
+    fn forecast_beside(&self, mut presumed: BTreeMap<OutPoint, Amount>) -> Option<Forecast> {
         self.unretired_epochs().nth(1).filter(|_| !self.is_halted())?;
         let tip = self.tip().max(self.settled_height());
         let mut forecast =
             Forecast { tip, value_moved: None, coins_moved: None, retired: None, cost: Amount::ZERO };
         let (mut state, mut unsettled, mut at_first) = (self.clone(), Unsettled::new(), None);
-        let room =
-            self.params.block_vbytes - self.payout_vbytes_per_block().min(self.params.block_vbytes / 2);
+        let (span_ms, block_ms) = (self.payouts_span_ms(), self.params.block_interval_ms);
+        let payouts_vbytes = self.vault.payout_vbytes() * block_ms / span_ms;
+        let room = self.params.block_vbytes - payouts_vbytes.min(self.params.block_vbytes / 2);
+        let amounts = Vec::from_iter(self.payouts_in_flight().map(Planned::paid));
+        let payouts_in = |blocks: u64| blocks.min(PAYING_BLOCKS) * amounts.len() as u64 * block_ms / span_ms;
         state.presume_the_present();
         for height in (self.settled_height().0..=tip.0 + Forecast::HORIZON_BLOCKS).map(Height) {
             if height > self.settled_height() {
                 // The payouts of the next block are in flight already.
                 let room = if height <= tip + 1 { self.params.block_vbytes } else { room };
-                unsettled.insert(height, state.mine(height, room, &unsettled));
+                let block = state.mine(height, room, &unsettled);
+                block.iter().flat_map(|it| &it.inputs).for_each(|coin| _ = presumed.remove(&coin.outpoint));
+                unsettled.insert(height, block);
             }
             if height < tip {
                 continue;
             }
-            let left = state.left_under_old_keys(&unsettled);
+            let mut left = state.left_under_old_keys(&unsettled);
+            left.count = left.count.saturating_sub(presumed.len() as u64);
+            left.amount = left.amount.checked_sub(presumed.values().copied().sum()).unwrap_or_default();
             let all: Tally = *at_first.get_or_insert(left);
             forecast.value_moved =
                 forecast.value_moved.or((left.amount <= all.amount / 100).then_some(height));
@@ -91,17 +107,22 @@ impl State {
             if state.unretired_epochs().count() == 1 {
                 return Some(Forecast { retired: Some(height), ..forecast });
             }
+            for number in payouts_in(height.since(tip))..payouts_in(height.since(tip) + 1) {
+                state.imagine_a_payout(amounts[number as usize % amounts.len()]);
+            }
         }
         Some(forecast)
     }
 
-    /// What the payouts in flight have added in the time of a block.
-    fn payout_vbytes_per_block(&self) -> u64 {
-        let oldest = self.vault.flights().find(|flight| flight.holds_back_payouts() && !flight.orphaned);
-        let span_ms = oldest.map_or(0, |flight| self.uptime.since(flight.planned.planned_at));
-        let block_ms = self.params.block_interval_ms.max(1);
-        self.vault.payout_vbytes() * block_ms
-            / span_ms.max(block_ms * self.params.confirmation_depth / 2).max(1)
+    fn payouts_in_flight(&self) -> impl Iterator<Item = &Planned> {
+        self.vault.flights().filter(|it| it.holds_back_payouts() && !it.orphaned).map(|it| &*it.planned)
+    }
+
+    /// The time in which those were asked for.
+    fn payouts_span_ms(&self) -> u64 {
+        let span_ms =
+            self.payouts_in_flight().next().map_or(0, |oldest| self.uptime.since(oldest.planned_at));
+        span_ms.max(self.params.block_interval_ms * self.params.confirmation_depth / 2).max(1)
     }
 
     /// Fills in what the log has yet to learn: absent members stay away, and the others report at once.
@@ -139,7 +160,9 @@ impl State {
         });
         let mut block = Vec::from_iter(waiting.map(|flight| Arc::clone(&flight.planned)));
         block.sort_by_key(|planned| !planned.is_payout());
-        block.retain(|planned| room.checked_sub(planned.vbytes).map(|left| room = left).is_some());
+        // Imagined payouts have had their room.
+        let vbytes = |it: &Planned| if it.is_payout() && it.payments.is_empty() { 0 } else { it.vbytes };
+        block.retain(|planned| room.checked_sub(vbytes(planned)).map(|left| room = left).is_some());
         block
     }
 

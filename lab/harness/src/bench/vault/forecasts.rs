@@ -1,8 +1,8 @@
 //! Each handover's forecast from before the vote, beside what the ledger then showed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use bitcoin::{Amount, OutPoint};
+use bitcoin::{Amount, OutPoint, Txid};
 use federation::{Epoch, Height, Planned, Purpose, State, settlement::Forecast};
 use serde::Serialize;
 
@@ -31,7 +31,7 @@ pub(super) struct Trial {
     comparison: Comparison,
     start: Height,
     old: Epoch,
-    /// The old key's coins on the ledger, and their number and value at the vote.
+    /// The old key's coins on the ledger, but for deposits that had not settled at the vote, and their number and value then.
     left: HashMap<OutPoint, Amount>,
     at_first: (usize, Amount),
 }
@@ -42,12 +42,18 @@ impl Trial {
         let Forecast { tip, value_moved, coins_moved, retired, cost } = state.forecast_rotation()?;
         let [value_moved, coins_moved, retired] = [value_moved, coins_moved, retired]
             .map(|at| [at.map_or(Forecast::HORIZON_BLOCKS, |at| at.since(tip)), 0]);
+        let ours = HashSet::<Txid>::from_iter(state.vault().flights().map(|it| it.planned.txid));
+        let is_unsettled = |txid| {
+            miner.ledger.chain().height_of(txid).is_some_and(|at| u64::from(at) > state.settled_height().0)
+        };
+        let mut left = miner.coins.clone();
+        left.retain(|outpoint, _| ours.contains(&outpoint.txid) || !is_unsettled(outpoint.txid));
         Some(Self {
             comparison: Comparison { value_moved, coins_moved, retired, cost: [cost.to_sat(), 0] },
             start: miner.tip(),
             old: state.active()?.epoch,
-            left: miner.coins.clone(),
-            at_first: (miner.coins.len(), miner.coins.values().copied().sum()),
+            at_first: (left.len(), left.values().copied().sum()),
+            left,
         })
     }
 

@@ -105,6 +105,19 @@ fn a_deposit_that_the_mempool_evicts_is_paid_again_and_mined_once() {
     assert!(!miner.has_pending_coins());
 }
 
+/// In the first, payouts move much of the value. In the second, young coins are about one in a hundred.
+#[test]
+fn a_forecast_knows_what_payouts_move_and_rests_on_no_guess_of_unsettled_deposits() {
+    let drawn = Scenario::drawn(113);
+    // The same payouts, each with a tenth of the withdrawals.
+    let (withdrawal_rate, median_withdrawal) = (drawn.withdrawal_rate / 10.0, drawn.median_withdrawal * 10.0);
+    let patience = [("sweep_patience_blocks".to_owned(), "100".to_owned())];
+    let paying = Scenario { withdrawal_rate, median_withdrawal, ..drawn }.play(&patience, 113);
+    for figures in [paying, Scenario::drawn(160).play(&[], 160)].map(Result::unwrap) {
+        assert!(figures.correct && figures.forecast_error_percent <= 25, "{figures:#?}");
+    }
+}
+
 #[test]
 fn a_forecast_is_within_a_quarter_of_what_is_then_played() {
     let full = Scenario { block_vbytes: 50_000, market: Market::Flat { share: 1.0 }, ..small(20_000) };
