@@ -39,9 +39,11 @@ class Load:
         self.devnet, self.amounts, self.rows = devnet, itertools.count(10_000), 0
         self.sent: dict[int, float] = {}
         self.paid: dict[int, float] = {}
+        self.payers: dict[int, str] = {}
 
     def withdraw(self, account: Any = None) -> None:
         request = self.devnet.request(account, next(self.amounts))
+        self.payers[request["amount"]] = request["account"]
         self.sent[request["amount"]] = time.time()
         self.devnet.withdraw(request)
 
@@ -58,7 +60,7 @@ class Load:
         for answer in sent:
             answer.result()
 
-    def record(self, wait: Any) -> tuple[float, float]:
+    def record(self, wait: Any, counts: Callable[[str], bool] = bool) -> tuple[float, float]:
         """The median and the p99 in the ledger's record, in milliseconds, for the ten seconds that this figure is of."""
         while rows := self.devnet.ledger("sim_submissions", self.rows, 2000):
             self.rows += len(rows)
@@ -66,7 +68,7 @@ class Load:
                 for amount in PAID.findall(row["hex"]) if row["accepted"] else []:
                     self.paid.setdefault(int.from_bytes(bytes.fromhex(amount), "little"), row["unix_us"] / 1e6)
         end = wait["time"] / 1e3 + 1
-        spans = [(sent, self.paid.get(amount, end + 1)) for amount, sent in list(self.sent.items())]
+        spans = [(sent, self.paid.get(amount, end + 1)) for amount, sent in list(self.sent.items()) if counts(self.payers[amount])]
         waits = sorted(1e3 * (min(paid, end) - sent) for sent, paid in spans if end - 10 < paid <= end or sent + 1 < end < paid)
         return waits[(len(waits) - 1) // 2], waits[(99 * len(waits) - 1) // 100]
 
@@ -228,7 +230,8 @@ SCENES = {
 
 def play(stage: Stage, name: str, is_timed: bool) -> None:
     devnet, watcher, scene = stage.devnet, stage.watcher, SCENES[name]
-    cause = scene.cause.replace("ACCOUNT", devnet.accounts[0].public_key_xonly.format().hex())
+    busiest = devnet.accounts[0].public_key_xonly.format().hex()
+    cause = scene.cause.replace("ACCOUNT", busiest)
     devnet.ledger("sim_mining", scene.block_ms)
     fault, seen = scene.prepare(stage), []
 
@@ -242,9 +245,8 @@ def play(stage: Stage, name: str, is_timed: bool) -> None:
         watcher.sees("#verdict", pattern)
         return time.monotonic() - began
 
-    def compare(moment: str) -> None:
-        wait = verdict()["wait"]
-        ours, theirs = (wait["p50_ms"], wait["p99_ms"]), stage.load.record(wait)
+    def compare(moment: str, wait: Any, counts: Callable[[str], bool] = bool) -> None:
+        ours, theirs = (wait["p50_ms"], wait["p99_ms"]), stage.load.record(wait, counts)
         print(f"{name}: {moment}, the median and p99 are {ours} ms, and the ledger's {tuple(map(round, theirs))}", flush=True)
         assert not is_timed or all(abs(one - other) <= other / 5 for one, other in zip(ours, theirs, strict=True))
 
@@ -259,7 +261,9 @@ def play(stage: Stage, name: str, is_timed: bool) -> None:
             if is_timed:
                 end = time.monotonic() + 15
                 devnets.eventually(verdict, lambda _: time.monotonic() > end)
-                compare("meanwhile")
+                compare("meanwhile", verdict()["wait"], lambda it: name != "overload" or it != busiest)
+                if name == "overload":
+                    compare("for the flood", devnet.get("waits")["flooding"], lambda it: it == busiest)
             during = seen[since:]
         cleared_s = time_until(lambda it: it["level"] == "healthy", "Healthy")
         print(f"{name}: named after {named_s:.1f} s, and cleared after {cleared_s:.1f} s", flush=True)
@@ -271,7 +275,7 @@ def play(stage: Stage, name: str, is_timed: bool) -> None:
             assert all(it["replicas"]["margin"] >= 0 and it["health"]["level"] == "warning" for it in during)
             assert not any(it["known"]["reserves"]["unattended"] for it in seen) and max(named_s, cleared_s) <= 15
             time.sleep(11)
-            compare("afterwards")
+            compare("afterwards", verdict()["wait"])
 
 
 def calm(stage: Stage, seconds: int) -> None:

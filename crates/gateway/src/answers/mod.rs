@@ -17,7 +17,9 @@ mod slow;
 mod stalls;
 pub(crate) mod status;
 
-use client::api::{NodeProblem, Severity};
+use std::time::Duration;
+
+use client::api::{NodeProblem, Severity, Slow};
 use federation::{Committee, MemberIndex};
 
 /// The names of the members that pass a test, in the committee's order.
@@ -31,4 +33,12 @@ fn sentences(all: impl Iterator<Item = String>) -> Option<String> {
 
 fn problem(severity: Severity, title: &str, detail: impl Into<String>) -> Option<NodeProblem> {
     Some(NodeProblem { severity, title: title.into(), detail: detail.into() })
+}
+
+/// The first of these causes whose delay is not 0. Stops hold up all else, so they come before them.
+fn why_slow(late: Option<Duration>, others: &[(&str, u16)]) -> Option<Slow> {
+    let late = late.map(|it| ("it keeps stopping, or its link is slow", it.as_millis() as u64));
+    let (cause, delay_ms) =
+        late.or(others.iter().find(|it| it.1 > 0).map(|&(cause, ms)| (cause, ms.into())))?;
+    Some(Slow { cause: cause.into(), delay_ms })
 }

@@ -11,8 +11,11 @@ use client::{
 };
 use federation::{Card, State, genesis, governance::Action};
 
-use super::{alarms::MAX_REPLICA_IDLE_MS, copies::Copies, problem, slow};
+use super::{copies::Copies, problem, why_slow};
 use crate::replicas::{ReplicaWatch, Seen};
+
+/// A replica pauses for a moment whenever the log does, and a gateway that has just started has heard from none.
+pub(super) const MAX_REPLICA_IDLE_MS: u64 = 5_000;
 
 pub(crate) fn replicas(state: &State, watch: &ReplicaWatch) -> Replicas {
     let seen = watch.seen();
@@ -189,7 +192,7 @@ fn replica(seen: &Seen, all: &[Seen]) -> Replica {
         provider: card.provider.clone(),
         reachable: *reachable,
         voting: *voting,
-        slow: slow::cause(*late, &parts).filter(|_| *reachable),
+        slow: why_slow(*late, &parts).filter(|_| *reachable),
         problem: None,
         idle_ms: if *voting { 0 } else { idle.as_millis() as u64 },
         waits_for: awaited.clone(),

@@ -14,7 +14,7 @@ use client::api::{
 use federation::{Card, Epoch, Key, State, epochs::EpochRecord};
 use follower::roll_call::Roll;
 
-use super::{problem, retired, slow};
+use super::{problem, retired, why_slow};
 
 /// Tips differ by a block or two merely because reports are not made at the same moment.
 const TIP_SLACK_BLOCKS: u64 = 3;
@@ -266,7 +266,7 @@ impl Seat {
             ("its disk is slow", disk_ms),
             ("it is seconds behind the log", lag_ms),
         ];
-        let slow = slow::cause(roll.slow.get(&identity).copied(), &parts);
+        let slow = why_slow(roll.slow.get(&identity).copied(), &parts);
         let is_running = roll.running.contains(&identity) && slow.is_none();
         let slow = slow.filter(|_| trouble.is_none());
         Self { identity, name: card.name.clone(), trouble, slow, is_running, unlinked, cut }

@@ -2,23 +2,12 @@
 //!
 //! A node is named only by this gateway's own timing of its answers, or by its own word. So a liar can blame only itself.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use client::{
-    api::{Replicas, Slow},
-    words::names,
-};
+use client::{api::Replicas, words::names};
 
 use super::signers::{Signers, Standing};
 use crate::waits::Pace;
-
-/// The first of these causes whose delay is not 0. Stops hold up all else, so they come before them.
-pub(super) fn cause(late: Option<Duration>, others: &[(&str, u16)]) -> Option<Slow> {
-    let late = late.map(|it| ("it keeps stopping, or its link is slow", it.as_millis() as u64));
-    let (cause, delay_ms) =
-        late.or(others.iter().find(|it| it.1 > 0).map(|&(cause, ms)| (cause, ms.into())))?;
-    Some(Slow { cause: cause.into(), delay_ms })
-}
 
 /// The message of the alarm `nodes_slow`. Nodes with one cause share a sentence.
 pub(super) fn nodes(signers: &Signers, replicas: &Replicas) -> Option<String> {

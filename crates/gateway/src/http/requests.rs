@@ -3,9 +3,17 @@
 use std::time::Instant;
 
 use axum::Json;
+use client::api::{Accepted, Problem, RequestKind, SignedRequest, UsedOrder};
+use federation::Key;
 
-use super::policies;
-use crate::{gauges, shared::Shared, waits::attempt::Attempt};
+use super::Shared;
+use crate::{
+    gauges,
+    index::{Decision, Outcome},
+    problem::Fault,
+    view::View,
+    waits::attempt::Attempt,
+};
 
 pub(super) async fn decide(
     gateway: &Shared,
