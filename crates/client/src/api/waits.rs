@@ -23,7 +23,7 @@ pub struct Waits {
     pub oldest_waiting_ms: u64,
     /// Over the last ten seconds, and the time for which a batch gathers. Null if no wait has ended or been overdue in those.
     pub now: Option<Wait>,
-    /// The same for the accounts that flood: those that it has lately turned away while several of their own requests waited.
+    /// The same for the accounts that flood: it has lately had no room for several of their requests, while others of theirs waited.
     #[serde(default)]
     pub flooding: Option<Wait>,
     /// The seconds of the last ten minutes in which waits ended or were overdue, oldest first.

@@ -19,8 +19,10 @@ const REMEMBERED: Duration = Duration::from_secs(30);
 const BETWEEN_TRIES: Duration = Duration::from_secs(3);
 /// Of valid requests, and of each generation of the others. Further valid ones count from their acceptance.
 const MAX_KEPT: usize = 1 << 17;
-/// An account floods if it is turned away for want of room while this many other valid requests of its own wait.
-const FLOOD: usize = 2;
+/// An account floods once this many of its valid requests have found no room while another of its own waited.
+const FLOOD: u8 = 4;
+/// A flood is proven anew after this long, since each proof costs a signature's check.
+const PROVEN_FOR: Duration = Duration::from_secs(10);
 
 pub(crate) type Id = (Key, RequestId);
 
@@ -39,7 +41,8 @@ pub(crate) struct Arrivals {
     valid: BTreeMap<Id, Arrival>,
     /// The first and the last try of what was turned away before it was known to be valid. The newer generation is first.
     unchecked: [HashMap<Name, (Instant, Instant)>; 2],
-    floods: HashMap<Key, Instant>,
+    /// How many such requests an account has had, and when the last.
+    floods: HashMap<Key, (u8, Instant)>,
 }
 
 struct Arrival {
@@ -83,12 +86,23 @@ impl Arrivals {
         (now - *last < REMEMBERED).then_some(*first)
     }
 
+    /// Whether this request, if it is valid and finds no room, would add to the proof of a flood.
+    pub fn would_prove_a_flood(&self, id: &Id, now: Instant) -> bool {
+        let is_proven =
+            self.floods.get(&id.0).is_some_and(|(count, at)| *count >= FLOOD && now - *at < PROVEN_FOR);
+        let of_account = self.valid.range((id.0, RequestId::new(Timestamp(0), [0; 10]))..);
+        !is_proven
+            && of_account
+                .take_while(|(it, _)| it.0 == id.0)
+                .any(|(other, it)| other != id && it.left.is_none())
+    }
+
     /// The try that `came` then is over.
     pub fn left(&mut self, id: Id, name: Name, (came, now): (Instant, Instant), end: End) {
-        let of_account = self.valid.range((id.0, RequestId::new(Timestamp(0), [0; 10]))..);
-        let mut others = of_account.take_while(|(it, _)| it.0 == id.0).filter(|(it, _)| **it != id);
-        if end == End::NoRoom && others.nth(FLOOD - 1).is_some() {
-            self.floods.insert(id.0, now);
+        let is_new = self.valid.get(&id).is_some_and(|it| it.name == name && it.first == came);
+        if end == End::NoRoom && is_new && self.would_prove_a_flood(&id, now) {
+            let count = self.floods.get(&id.0).map_or(0, |(count, _)| *count);
+            self.floods.insert(id.0, (count.saturating_add(1), now));
         }
         match (self.valid.get_mut(&id).filter(|it| it.name == name), end) {
             (Some(_), End::Answered) => drop(self.valid.remove(&id)),
@@ -112,7 +126,7 @@ impl Arrivals {
 
     /// Forgets what is old, and gives the waits that go on. Between tries, only that of a request that has come back before does.
     pub(super) fn waiting(&mut self, now: Instant) -> impl Iterator<Item = Sample> {
-        self.floods.retain(|_, at| now - *at < REMEMBERED);
+        self.floods.retain(|_, (_, at)| now - *at < REMEMBERED);
         self.valid.retain(|_, it| now - it.left.unwrap_or(now) < REMEMBERED);
         let goes_on =
             move |it: &Arrival| it.left.is_none_or(|at| it.last > it.first && now - at < BETWEEN_TRIES);
@@ -121,7 +135,7 @@ impl Arrivals {
 
     /// Whether this account's requests wait mostly behind its own.
     pub(super) fn is_flooding(&self, sample: &Sample) -> bool {
-        sample.account.is_some_and(|it| self.floods.contains_key(&it))
+        sample.account.and_then(|it| self.floods.get(&it)).is_some_and(|(count, _)| *count >= FLOOD)
     }
 
     /// Whether valid requests have lately been turned away.

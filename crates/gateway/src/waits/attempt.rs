@@ -35,10 +35,15 @@ impl<'a> Attempt<'a> {
             .is_some_and(|(id, name)| self.waits.lock().arrivals.repeated(&id, &name, self.came));
     }
 
-    /// Whether a request that meets this problem unchecked has come back to a gateway that cannot serve it.
+    /// Whether the waits must know if a request is valid that has met this problem unchecked. In a stall all do, and one
+    /// that comes back is waiting. In a crowd, no forgery may make an account look as if it floods.
     pub fn needs_checking(&self, problem: &Problem) -> bool {
-        let is_back = |(_, name)| self.waits.lock().arrivals.first_try(&name, self.came).is_some();
-        !self.is_valid && problem.code == "catching_up" && self.withdrawal.is_some_and(is_back)
+        let Some((id, name)) = self.withdrawal.filter(|_| !self.is_valid) else { return false };
+        let arrivals = &self.waits.lock().arrivals;
+        match arrivals.first_try(&name, self.came) {
+            Some(_) => problem.code == "catching_up",
+            None => problem.is_shed() && arrivals.would_prove_a_flood(&id, self.came),
+        }
     }
 
     /// Its signature is good.

@@ -130,11 +130,14 @@ fn no_copy_or_forgery_of_a_request_changes_its_wait() {
     let forged = |it: &mut Clocked, ms, end| it.0.arrivals.left(id(0), name(1), (it.at(ms), it.at(ms)), end);
     forged(&mut it, 0, End::NoRoom);
     it.arrive(0, 1_400);
+    // Nor do forgeries make a flood of its account.
+    (10..20).for_each(|number| it.leave(number, 1_450, End::NoRoom));
     forged(&mut it, 1_500, End::Answered);
     // Whoever sent this copy hangs up.
     it.arrive(0, 1_600);
     it.leave(0, 1_600, End::Pending);
-    assert_eq!(figures(it.pay(0..1, 2).wait), Some((1, 1_600, 1_600)));
+    let Pace { wait, flooding, .. } = it.pay(0..1, 2);
+    assert_eq!((figures(wait), flooding), (Some((1, 1_600, 1_600)), None));
 }
 
 #[test]
@@ -142,7 +145,7 @@ fn a_flood_waits_apart_from_the_others() {
     let flooded = || {
         let mut it = Clocked::new();
         (0..100).for_each(|number| it.arrive(number, 0));
-        it.leave(99, 0, End::NoRoom);
+        (96..100).for_each(|number| it.leave(number, 0, End::NoRoom));
         it
     };
     let mut it = flooded();
