@@ -123,8 +123,10 @@ impl fmt::Display for Status {
         }
         write_quorum(f, &self.replicas)?;
         if let Some(rotation) = &status.rotation {
-            let (epoch, phase, awaited) = (rotation.epoch, word(&rotation.phase), names(&rotation.awaited));
-            writeln!(f, "Rotation\tto epoch {epoch}: {phase}, waiting for {awaited}")?;
+            let (epoch, phase, awaited) = (rotation.epoch, word(&rotation.phase), &rotation.awaited);
+            let waiting =
+                if awaited.is_empty() { String::new() } else { format!(", waiting for {}", names(awaited)) };
+            writeln!(f, "Rotation\tto epoch {epoch}: {phase}{waiting}")?;
         }
         writeln!(f, "\nMEMBER\tEPOCHS\tTIP\tHEARD\tPROBLEM")?;
         self.members.iter().try_for_each(|member| write_member(f, member))?;

@@ -57,8 +57,9 @@ pub(super) fn of(code: &str, signers: &Signers) -> Option<(&'static str, String)
     // It is no use to start a signer that runs.
     let (mut advice, is_any_missing) = signers.remedies();
     advice.extend(is_any_missing.then_some(BRING_BACK));
-    advice.extend(
-        signers.keys.iter().any(|key| key.summary.margin <= 0).then_some("Switch off no signer that runs."),
-    );
+    let tight = signers.keys.iter().filter(|key| key.summary.margin <= 0);
+    let warnings =
+        Vec::from_iter(tight.map(|key| format!("Switch off no signer of epoch {} that runs.", key.epoch())));
+    advice.extend(warnings.iter().map(String::as_str));
     Some((title, advice.join(" ")))
 }
