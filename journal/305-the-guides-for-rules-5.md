@@ -32,7 +32,7 @@ The API page is over its aim, since it had to gain what it lacked. It saved most
 
 - A script listed each name and number that a page had lost, and each that the code lacks. Others checked the links, the alarms' codes and the quoted messages. The routes were compared with a live gateway's schema.
 - A small client, which shares no code with ours, signed as the new API page says. A 3-of-4 devnet gave the documented answer to each of 19 requests: all three tags, all four kinds, an order twice, a priority, deadlines, a pause and a freeze.
-- The target `operating` ran the command blocks.
+- The target `operating` ran the command blocks. A script followed the guide's rehearsal, and founded and funded a healthy federation of five.
 
 Nobody who is new to the project has followed the new pages.
 
