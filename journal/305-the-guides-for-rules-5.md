@@ -4,10 +4,10 @@ Each change since [entry 85](85-the-shorter-guides.md) had added its sentence, a
 
 | Words, by `wc -w` | Before | Aim | After |
 |---|---|---|---|
-| operating | 5,329 | 4,200 | 4,188 |
-| runbook | 6,070 | 4,600 | 4,503 |
-| API | 4,947 | 4,100 | 4,161 |
-| testing | 3,917 | 2,000 | 1,916 |
+| operating | 5,329 | 4,200 | 4,192 |
+| runbook | 6,070 | 4,600 | 4,570 |
+| API | 4,947 | 4,100 | 4,165 |
+| testing | 3,917 | 2,000 | 1,940 |
 | contributing | 517 | 450 | 444 |
 | changelog, which is not counted | 5,564 | | 2,412 |
 
