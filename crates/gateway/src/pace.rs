@@ -8,8 +8,12 @@
 const SAVED_S: f64 = 0.15;
 /// An account with no other request on its way may borrow this much, and one with n a part in n + 1. Busy ones repay it.
 const BORROWED_S: f64 = 0.5;
-/// Work that the signers have had for this long is taken for distance or a lost member, and not for a queue, up to so many ms.
-const USUAL_WORK: (f64, f64) = (3.0, 350.0);
+/// Only more work than this is a queue. Less may be distance, a lost member or a slow one, and holding back would not shorten it.
+const WANTED_WORK_MS: f64 = 350.0;
+/// Light accounts that have borrowed all they may raise that to this, which the state still allows them.
+const CROWDS_WORK_MS: f64 = 1_750.0;
+/// Work counts as standing only as fast as this, in ms a second. So the lump that a stall leaves holds nobody back.
+const STANDS_PER_S: f64 = 125.0;
 /// The time over which the log's requests are counted.
 const LATELY_S: f64 = 1.0;
 /// A gateway counts as having passed on this much of the pace more. So one that was idle gets a share, and busy ones' shares
@@ -32,17 +36,18 @@ pub(crate) struct Pace {
     credit: f64,
     /// By [`Load`], what the log has lately carried: this gateway's requests, and all.
     lately: [(f64, f64); 2],
-    usual_work_ms: f64,
+    /// The least work that the signers have lately had.
+    standing_ms: f64,
 }
 
 impl Pace {
-    /// How much work the signers should have, given that they have had `work_ms` for the last `ms`. It grows with the debt, so
-    /// light accounts are held back only by a real queue, however wrong the measure of turns is.
-    pub fn wanted_work_ms(&mut self, ms: u64, work_ms: u64) -> u64 {
-        let kept = (-(ms as f64) / 1_000.0 / USUAL_WORK.0).exp();
-        self.usual_work_ms = self.usual_work_ms * kept + (work_ms as f64).min(USUAL_WORK.1) * (1.0 - kept);
-        let debt_s = (-self.credit / self.per_s.max(1.0)).clamp(SAVED_S, BORROWED_S) - SAVED_S;
-        (self.usual_work_ms + 1_000.0 * debt_s) as u64
+    /// The percentage of what turns have carried that should be passed on, now that the signers have had `work_ms` for `ms`.
+    /// It is above 100 unless a queue stands, so a low pace cannot confirm itself.
+    pub fn percent(&mut self, ms: u64, work_ms: u64) -> u64 {
+        self.standing_ms = (self.standing_ms + STANDS_PER_S * ms as f64 / 1_000.0).min(work_ms as f64);
+        let debt = ((-self.credit / self.per_s.max(1.0) - SAVED_S) / (BORROWED_S - SAVED_S)).clamp(0.0, 1.0);
+        let wanted_ms = WANTED_WORK_MS + debt * (CROWDS_WORK_MS - WANTED_WORK_MS);
+        (100.0 * wanted_ms / self.standing_ms.max(1.0)) as u64
     }
 
     /// The log has gone on by this time. While it stands still, no credit comes.
@@ -101,14 +106,13 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// After a provider's loss every payout took 200 ms longer. Taken for a queue, that held the pace at two thirds for good.
     #[test]
-    fn lasting_work_is_no_queue_and_a_crowd_of_light_accounts_may_build_one() {
+    fn only_work_that_stands_is_a_queue_and_a_crowd_of_light_accounts_may_build_a_longer_one() {
         let mut pace = Pace::default();
-        assert!(pace.wanted_work_ms(25, 290) < 10 && pace.wanted_work_ms(10_000, 290) > 275);
-        assert_eq!(pace.wanted_work_ms(60_000, 2_000), 349);
+        assert!(pace.percent(60_000, 290) > 100 && pace.percent(400, 2_000) > 100);
+        assert_eq!(pace.percent(60_000, 700), 50);
         pace.advance(0, 3_000);
         (0..1_500).for_each(|_| pace.spend(Load::Light));
-        assert!(pace.wanted_work_ms(0, 2_000) > 690);
+        assert_eq!(pace.percent(0, 700), 250);
     }
 }

@@ -116,9 +116,9 @@ impl Places {
         let (log_per_s, inner) = (state.params().log_bytes_per_s / REQUEST_BYTES, &mut *self.0.lock());
         let ms = state.uptime().since(std::mem::replace(&mut inner.fitted, state.uptime()));
         events.iter().for_each(|event| inner.count(state, event));
-        let wanted_ms = inner.lanes[Lane::Withdrawals as usize].1.wanted_work_ms(ms, state.work_ms());
+        let percent = inner.lanes[Lane::Withdrawals as usize].1.percent(ms, state.work_ms());
         // What a crowd has borrowed waits at the replicas, where no priority passes it. A twelfth of the log lets that drain.
-        let withdrawals = state.pace(wanted_ms).min(log_per_s - log_per_s / 12);
+        let withdrawals = state.pace(percent).min(log_per_s - log_per_s / 12);
         for lane in [Lane::Withdrawals, Lane::Transfers, Lane::Controls, Lane::Parts, Lane::Doubtful] {
             let per_s = match lane {
                 Lane::Withdrawals => withdrawals,
@@ -261,6 +261,9 @@ impl Drop for Place<'_> {
         inner.call(self.lane);
     }
 }
+
+#[cfg(test)]
+mod rush;
 
 #[cfg(test)]
 mod tests {

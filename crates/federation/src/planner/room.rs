@@ -1,4 +1,4 @@
-//! How long the queue of payouts may grow. The state bounds it by time, and gateways keep to a pace that leaves it nearly empty.
+//! How long the queue of payouts may grow. The state bounds it by time, and gateways keep to a pace that stays within that bound.
 //!
 //! Turns are a member's word. So both believe them only as far as the log's own count and ages of unsigned payouts allow.
 
@@ -13,10 +13,8 @@ const FREE_PAYOUTS: u64 = 5;
 const BUSY_QUEUE_MS: u64 = 500;
 /// The same for any other account's that needs a new batch.
 const QUEUE_MS: u64 = 2_000;
-/// Gateways hear of a queue a trip late. If they made it up in less than this and two turns, it would swing (journal 235).
-const MAKE_UP_MS: u64 = 500;
 /// The pace keeps between this many full payouts unsigned.
-const PACED_PAYOUTS: (u64, u64) = (4, MAX_UNSIGNED_PAYOUTS as u64 - 2);
+const PACED_PAYOUTS: (u64, u64) = (6, MAX_UNSIGNED_PAYOUTS as u64 - 2);
 
 impl State {
     /// The time that the signers need for the unsigned payouts, a turn, and the log's age of a payout that is being signed.
@@ -56,15 +54,13 @@ impl State {
         self.params.max_vbytes() / PAYMENT_VBYTES
     }
 
-    /// How many withdrawals a second all gateways together should pass on: seven eighths of what turns carry if the signers
-    /// have `wanted_ms` of work, and more or less if they have less or more. No rule depends on it.
-    pub fn pace(&self, wanted_ms: u64) -> u64 {
-        let (turn_ms, per_turn) = (self.turns.usual_ms().max(1), 1_000 * self.full_payout());
-        let span_ms = MAKE_UP_MS + 2 * turn_ms;
-        let by_turns =
-            per_turn * (span_ms * 7 / 8 + wanted_ms).saturating_sub(self.work_ms()) / (span_ms * turn_ms);
-        let (least, most) = PACED_PAYOUTS;
-        by_turns.clamp(
+    /// How many withdrawals a second all gateways together should pass on, if they want this percentage of what turns have
+    /// lately carried. No rule depends on it.
+    ///
+    /// Turns show only the least that the signers can do: while a needed member lags, each lasts until the next payout comes.
+    pub fn pace(&self, percent: u64) -> u64 {
+        let ((least, most), per_turn) = (PACED_PAYOUTS, 1_000 * self.full_payout());
+        (per_turn * percent / 100 / self.turns.usual_ms().max(1)).clamp(
             least * per_turn / self.queue_ms().2.max(1),
             most * per_turn / self.oldest_unsigned_ms().max(1),
         )

@@ -108,19 +108,19 @@ fn unsigned(world: &World) -> usize {
 }
 
 #[test]
-fn the_pace_follows_the_turns_and_falls_with_the_queue_but_prompt_signatures_outweigh_a_members_word() {
-    let mut world = with_turns(600, 100);
-    assert!((2_500..2_800).contains(&world.state.pace(0)), "{}", world.state.pace(0));
-    let idle = world.state.pace(0);
-    flood(&mut world, 700);
-    let work_ms = world.state.work_ms();
-    let paces = [0, work_ms].map(|wanted_ms| world.state.pace(wanted_ms));
+fn the_pace_follows_the_turns_but_prompt_signatures_outweigh_a_members_word() {
+    let mut world = with_turns(600, 60);
+    let paces = [0, 100, 200].map(|percent| world.state.pace(percent));
     assert!(
-        paces[0] < idle * 7 / 8 && paces[1] == idle,
-        "{paces:?} with {work_ms} ms of work, and {idle} with none"
+        (2_800..3_400).contains(&paces[0]) && (4_700..5_300).contains(&paces[1]) && paces[2] / 2 == paces[1],
+        "{paces:?}"
     );
-    let (lying, slow) = (with_turns(600, 5_000).state.pace(0), with_turns(4_000, 4_000).state.pace(0));
-    assert!(lying > 1_700 && (250..300).contains(&slow), "{lying} and {slow}");
+    flood(&mut world, 700);
+    world.wait(1_000);
+    assert_eq!(world.state.pace(200), 2_850, "ten payouts, in the second that the oldest has waited");
+    let [lying, slow] =
+        [(600, 5_000), (4_000, 4_000)].map(|(age_ms, turn_ms)| with_turns(age_ms, turn_ms).state.pace(100));
+    assert!(lying == paces[0] && (400..450).contains(&slow), "{lying} and {slow}");
 }
 
 #[test]
