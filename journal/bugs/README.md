@@ -405,3 +405,4 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 1010 | [`init --sponsor` refused after a renewal](1010-init-refused-after-a-renewal.md) | fixed | |
 | 1011 | [A waiting sponsor asked about its whole wallet in every step](1011-a-waiting-sponsor-surveyed-its-wallet.md) | fixed | |
 | 1012 | [A restored gateway said that a cancellation's proof was yet to come](1012-a-cancellations-proof-was-never-to-come.md) | fixed before any release | |
+| 1013 | [A stranger's refusal broke the released client's proofs](1013-a-strangers-refusal-broke-released-clients.md) | fixed before any release | The released client names the wrong reason for a policy's refusal. |

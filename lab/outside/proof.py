@@ -39,7 +39,10 @@ def header(reader):
 def fate(reader):
     if reader.leb128() == 0:
         return {"sequence": reader.leb128(), "fee": reader.leb128()}
-    return {"code": REASONS[reader.leb128()]} | {"price": price for price in many(reader, Reader.leb128)}
+    code, prices = REASONS[:8][reader.leb128()], many(reader, Reader.leb128)
+    if code == "not_available" and prices:  # The reasons of rules 5 are written so.
+        return {"code": REASONS[prices[0]]}
+    return {"code": code} | {"price": price for price in prices}
 
 
 def page(reader):

@@ -117,6 +117,25 @@ pub enum Fate {
     Expired,
 }
 
+/// A client of rules 4 cannot decode a page with one of these reasons. So a page has `NotAvailable` in its place, which has no
+/// price, and as the price the reason's number.
+const LATER_REASONS: [Refusal; 6] = {
+    use Refusal::*;
+    [NotAllowed, OverDailyLimit, Frozen, Cancelled, NotAnnounced, OrderUsed]
+};
+
+impl Fate {
+    fn written(reason: Refusal, price: Option<Amount>) -> Self {
+        let disguised = Self::Refused(Refusal::NotAvailable, Some(Amount::from_sat(reason as u64)));
+        if LATER_REASONS.contains(&reason) { disguised } else { Self::Refused(reason, price) }
+    }
+
+    fn read(self) -> Self {
+        let later = LATER_REASONS.into_iter().find(|it| Self::written(*it, None) == self);
+        later.map_or(self, |reason| Self::Refused(reason, None))
+    }
+}
+
 /// What a deposit has added to an account's balance, for good. The order of the fields is part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Credit {
@@ -183,7 +202,7 @@ impl Page {
     fn fate(&self, federation: &Digest, request: &Request) -> Option<Fate> {
         let mark = mark(request);
         match self.decided.iter().find(|(decided, ..)| *decided == mark) {
-            Some((_, message, fate)) if *message == request.message(federation) => Some(*fate),
+            Some((_, message, fate)) if *message == request.message(federation) => Some(fate.read()),
             Some(_) => Some(Fate::Displaced),
             None => self.shows_lapsed(mark).then_some(Fate::Expired),
         }
@@ -345,7 +364,7 @@ impl State {
             let line = match (event, event.accepted(), Credit::of(event, self.position)) {
                 (_, Some((request, sequence, fee)), _) => of(request, Fate::Accepted(sequence, fee)),
                 (Event::Refused { request, reason, price }, ..) => {
-                    of(request, Fate::Refused(*reason, *price))
+                    of(request, Fate::written(*reason, *price))
                 }
                 (.., Some(credit)) => credit.line(),
                 _ => continue,
