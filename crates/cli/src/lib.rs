@@ -77,7 +77,7 @@ pub enum Command {
     Config(config::Args),
     /// Propose, review and approve a rotation, an amendment, or another vote.
     Motion(motion::Args),
-    /// In an emergency: vote to pause withdrawals and transfers.
+    /// In an emergency: vote to pause withdrawals, transfers and the opening of addresses.
     Pause(pause::Args),
     /// In an emergency: go on with new replicas, once too many are lost or the log has forked.
     Cut(cut::Args),

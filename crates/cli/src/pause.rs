@@ -1,4 +1,4 @@
-//! `custody pause`: an operator's vote to stop accepting withdrawals and transfers.
+//! `custody pause`: an operator's vote to stop accepting withdrawals, transfers and openings.
 
 use std::path::PathBuf;
 
