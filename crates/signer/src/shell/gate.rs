@@ -7,7 +7,8 @@
 //! machine is far from busy (journal/231-a-gate-on-an-idle-machine.md).
 //!
 //! Processors count as scarce until work has shown that they are not, since all members begin to sweep at the same moment:
-//! a thread starts with full savings, and further ones join it only then (journal/190-scarce-until-shown-otherwise.md).
+//! a thread starts with large savings (journal/280-the-start-of-a-sweep.md), and further ones join it only then
+//! (journal/190-scarce-until-shown-otherwise.md).
 
 use std::{
     fs::File,
@@ -24,6 +25,8 @@ const STOPS_PER_WAIT: u32 = 4;
 const STOPS_PER_WORK: u32 = 7;
 /// It can save up this much, which is enough for a payout that needs a second session.
 const MAX_SAVED: Duration = Duration::from_millis(300);
+/// It begins with this much, since a sweep begins while every node is still busy with the activation.
+const FIRST_SAVED: Duration = Duration::from_millis(1_500);
 /// This much work in a row that has earned nothing shows that there is room for one more thread.
 const EASE_PER_THREAD: Duration = Duration::from_millis(200);
 
@@ -48,11 +51,23 @@ impl Gate {
         }
     }
 
-    /// Spends what the thread has saved, for as long as the gate is shut.
+    /// Spends what the thread has saved, for as long as the gate is shut. It forfeits the rest if the machine has room meanwhile.
     pub fn pass(&self, account: &mut Account) {
-        let (began, is_shut) = (Instant::now(), self.is_shut.lock().expect("a panic ends the process"));
-        drop(self.opened.wait_timeout_while(is_shut, account.saved, |is_shut| *is_shut));
-        account.saved = account.saved.saturating_sub(began.elapsed());
+        // The next measure is then of this stop, and not of the quiet spell before the sweep.
+        account.has_room();
+        loop {
+            let (began, is_shut) = (Instant::now(), self.is_shut.lock().expect("a panic ends the process"));
+            let stop = account.saved.min(MEASURED_OVER);
+            let waited = self.opened.wait_timeout_while(is_shut, stop, |is_shut| *is_shut);
+            let is_shut = *waited.expect("a panic ends the process").0;
+            account.saved = account.saved.saturating_sub(began.elapsed());
+            if !is_shut || account.saved.is_zero() {
+                return;
+            }
+            if account.has_room() {
+                return account.saved = Duration::ZERO;
+            }
+        }
     }
 
     /// Waits until there is room for a thread beside this many others. The first never waits.
@@ -127,7 +142,7 @@ impl Account {
             has_room: false,
         });
         let figures = File::open("/proc/thread-self/schedstat").ok();
-        let mut account = Self { figures, machine, saved: MAX_SAVED, ..Self::default() };
+        let mut account = Self { figures, machine, saved: FIRST_SAVED, ..Self::default() };
         account.last = account.read().unwrap_or_default();
         account
     }
@@ -137,11 +152,15 @@ impl Account {
         let now = self.read()?;
         let [ran, waited] = [0, 1].map(|it| now[it].saturating_sub(self.last[it]));
         let earned = (STOPS_PER_WAIT * waited.saturating_sub(ran / USUAL_PARTS)).min(STOPS_PER_WORK * ran);
-        if !self.machine.as_mut().is_some_and(|machine| machine.has_room(Instant::now())) {
-            self.saved = MAX_SAVED.min(self.saved + earned);
+        if !self.has_room() {
+            self.saved = MAX_SAVED.min(self.saved + earned).max(self.saved);
         }
         self.last = now;
         earned.is_zero().then_some(ran)
+    }
+
+    fn has_room(&mut self) -> bool {
+        self.machine.as_mut().is_some_and(|machine| machine.has_room(Instant::now()))
     }
 
     fn read(&self) -> Option<[Duration; 2]> {
@@ -170,7 +189,7 @@ mod tests {
 
     #[test]
     fn processors_are_scarce_until_work_in_a_row_has_found_them_free() {
-        assert_eq!(Account::of_this_thread(1).saved, MAX_SAVED);
+        assert_eq!(Account::of_this_thread(1).saved, FIRST_SAVED);
         let gate = Gate::default();
         let ease_after = |ran_ms, waited_ms| {
             gate.settle(&mut account_after(ran_ms, waited_ms));
@@ -224,6 +243,24 @@ mod tests {
         gate.set(true);
         gate.pass(&mut account);
         assert!(began.elapsed() >= MAX_SAVED);
+        assert_eq!(account.saved, Duration::ZERO);
+    }
+
+    #[test]
+    fn the_first_savings_outlast_a_job_and_are_forfeit_once_the_machine_has_room() {
+        let mut account = Account { saved: FIRST_SAVED, ..account_after(8, 5) };
+        account.earn();
+        assert_eq!(account.saved, FIRST_SAVED);
+
+        let (gate, figures) = (Gate::default(), tempfile::tempfile().unwrap());
+        figures.write_all_at(b"cpu  0 0 0 0 0 0 0 0", 0).unwrap();
+        let idle =
+            Machine { figures, processors: 2, last: (Instant::now(), Duration::ZERO), has_room: false };
+        let mut account = Account { saved: HOUR / 20, machine: Some(idle), ..Account::default() };
+        let began = Instant::now();
+        gate.set(true);
+        gate.pass(&mut account);
+        assert!(began.elapsed() < HOUR / 20, "it has spent them all");
         assert_eq!(account.saved, Duration::ZERO);
     }
 
