@@ -50,11 +50,13 @@ A *leader's term* has 2³⁰ views, and term `k` is led by the replica at place 
 ```text
 outline = 0x00 ‖ block hash [32] ‖ height u64 ‖ timestamp_ms u64 ‖ parent [32] ‖ (0x00 ‖ append | 0x01 ‖ name)*
 name    = tag u64 ‖ SHA-256(entry)
-want    = 0x01 ‖ block hash [32] ‖ place u32*            asks for those appends in full, or for all
+want    = 0x01 ‖ block hash [32] ‖ ancestors u16 ‖ place u32*    asks for those appends in full, or for all
 beat    = clock_ms u64 ‖ echo_ms u64 ‖ objections u32 ‖ view given up u64 ‖ first term to lead u64
           ‖ mood u8 ‖ time_ms u64 ‖ count u32 ‖ held [8] * count ‖ piece*
 piece   = sender's height u64 ‖ offset u32 ‖ length u32 ‖ that part of a demanded append
 ```
+
+The answer to a `want` is that outline, after those of up to min(`ancestors`, 40) ancestors, oldest first, within the asker's allowance.
 
 Bit `i` of `objections` is for the replica at place `i`. `mood` is 0 at rest, 1 with entries to order, and 2 if blocks are wanted without any. Each `held` starts the hash of an entry that the sender has admitted as other than doubtful, or got as a demand. It may have found no room for a request. A piece costs its sender's share at least 256 bytes.
 
