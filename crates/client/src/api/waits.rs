@@ -23,7 +23,7 @@ pub struct Waits {
     pub oldest_waiting_ms: u64,
     /// Over the last ten seconds, and the time for which a batch gathers. Null if no wait has ended or been overdue in those.
     pub now: Option<Wait>,
-    /// The same for the accounts that flood: it has lately had no room for several of their requests, while others of theirs waited.
+    /// The same for the accounts that flood: in a crowd, they keep asking while their last requests wait.
     #[serde(default)]
     pub flooding: Option<Wait>,
     /// The seconds of the last ten minutes in which waits ended or were overdue, oldest first.

@@ -13,14 +13,16 @@ use federation::{Key, RequestId, Timestamp};
 use super::Sample;
 use crate::places::Name;
 
-/// A try is remembered for its client's next for this long, and so is a flood.
+/// A try is remembered for its client's next for this long, and so are a crowd and a flood.
 const REMEMBERED: Duration = Duration::from_secs(30);
 /// A client may have given up, so after a try its request goes on waiting only for this long.
 const BETWEEN_TRIES: Duration = Duration::from_secs(3);
 /// Of valid requests, and of each generation of the others. Further valid ones count from their acceptance.
 const MAX_KEPT: usize = 1 << 17;
-/// An account floods once this many of its valid requests have found no room while another of its own waited.
+/// An account floods once this many of its valid requests have come in a crowd, each while another of its own was open,
+/// and within `FLOOD_GAP` of the last.
 const FLOOD: u8 = 4;
+const FLOOD_GAP: Duration = Duration::from_secs(3);
 /// A flood is proven anew after this long, since each proof costs a signature's check.
 const PROVEN_FOR: Duration = Duration::from_secs(10);
 
@@ -43,6 +45,8 @@ pub(crate) struct Arrivals {
     unchecked: [HashMap<Name, (Instant, Instant)>; 2],
     /// How many such requests an account has had, and when the last.
     floods: HashMap<Key, (u8, Instant)>,
+    /// When a valid request last found no room.
+    crowd: Option<Instant>,
 }
 
 struct Arrival {
@@ -67,10 +71,17 @@ impl Arrival {
 impl Arrivals {
     /// A try of a valid request came at that time.
     pub fn valid(&mut self, id: Id, name: Name, came: Instant) {
-        if !self.repeated(&id, &name, came) && self.valid.len() < MAX_KEPT {
-            let first = self.first_try(&name, came).unwrap_or(came);
-            self.valid.entry(id).or_insert(Arrival { name, first, last: came, left: None });
+        if self.valid.contains_key(&id) || self.valid.len() >= MAX_KEPT {
+            self.repeated(&id, &name, came);
+            return;
         }
+        if self.crowd.is_some() && self.would_prove_a_flood(&id, came) {
+            let earlier =
+                self.floods.get(&id.0).filter(|(count, at)| *count >= FLOOD || came - *at < FLOOD_GAP);
+            self.floods.insert(id.0, (earlier.map_or(1, |(count, _)| FLOOD.min(count + 1)), came));
+        }
+        let first = self.first_try(&name, came).unwrap_or(came);
+        self.valid.insert(id, Arrival { name, first, last: came, left: None });
     }
 
     /// Notes a further try, if this request is known to be valid. A copy that comes during a try is none.
@@ -86,7 +97,7 @@ impl Arrivals {
         (now - *last < REMEMBERED).then_some(*first)
     }
 
-    /// Whether this request, if it is valid and finds no room, would add to the proof of a flood.
+    /// Whether this request, if it is valid and meets a crowd, would add to the proof of a flood.
     pub fn would_prove_a_flood(&self, id: &Id, now: Instant) -> bool {
         let is_proven =
             self.floods.get(&id.0).is_some_and(|(count, at)| *count >= FLOOD && now - *at < PROVEN_FOR);
@@ -99,14 +110,12 @@ impl Arrivals {
 
     /// The try that `came` then is over.
     pub fn left(&mut self, id: Id, name: Name, (came, now): (Instant, Instant), end: End) {
-        let is_new = self.valid.get(&id).is_some_and(|it| it.name == name && it.first == came);
-        if end == End::NoRoom && is_new && self.would_prove_a_flood(&id, now) {
-            let count = self.floods.get(&id.0).map_or(0, |(count, _)| *count);
-            self.floods.insert(id.0, (count.saturating_add(1), now));
-        }
         match (self.valid.get_mut(&id).filter(|it| it.name == name), end) {
             (Some(_), End::Answered) => drop(self.valid.remove(&id)),
-            (Some(arrival), _) => arrival.left = Some(now),
+            (Some(arrival), _) => {
+                arrival.left = Some(now);
+                self.crowd = self.crowd.max((end == End::NoRoom).then_some(now));
+            }
             (None, End::Answered) => {}
             (None, _) => {
                 let first = self.first_try(&name, came).unwrap_or(came);
@@ -126,6 +135,7 @@ impl Arrivals {
 
     /// Forgets what is old, and gives the waits that go on. Between tries, only that of a request that has come back before does.
     pub(super) fn waiting(&mut self, now: Instant) -> impl Iterator<Item = Sample> {
+        self.crowd.take_if(|at| now - *at >= REMEMBERED);
         self.floods.retain(|_, (_, at)| now - *at < REMEMBERED);
         self.valid.retain(|_, it| now - it.left.unwrap_or(now) < REMEMBERED);
         let goes_on =
@@ -138,8 +148,14 @@ impl Arrivals {
         sample.account.and_then(|it| self.floods.get(&it)).is_some_and(|(count, _)| *count >= FLOOD)
     }
 
-    /// Whether valid requests have lately been turned away.
+    /// Whether nothing is remembered of valid requests.
+    #[cfg(test)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.valid.is_empty()
+    }
+
+    /// Whether valid requests have lately found no room.
     pub(super) fn is_crowded(&self) -> bool {
-        !self.floods.is_empty() || self.valid.values().any(|it| it.left.is_some())
+        self.crowd.is_some()
     }
 }

@@ -112,7 +112,7 @@ fn a_request_that_is_refused_or_given_up_counts_for_nothing() {
         it.leave(number, 0, end);
     }
     assert!((1..40).all(|second| it.pace_after(second..second + 1).wait.is_none()));
-    assert!(!it.0.arrivals.is_crowded());
+    assert!(it.0.arrivals.is_empty());
 }
 
 #[test]
@@ -144,8 +144,9 @@ fn no_copy_or_forgery_of_a_request_changes_its_wait() {
 fn a_flood_waits_apart_from_the_others() {
     let flooded = || {
         let mut it = Clocked::new();
+        it.arrive(0, 0);
+        it.leave(0, 0, End::NoRoom);
         (0..100).for_each(|number| it.arrive(number, 0));
-        (96..100).for_each(|number| it.leave(number, 0, End::NoRoom));
         it
     };
     let mut it = flooded();
@@ -160,6 +161,19 @@ fn a_flood_waits_apart_from_the_others() {
     it.block(5, (0..100).map(accepted).collect());
     let Pace { wait, is_slow, .. } = it.pace_after(6..12);
     assert_eq!((figures(wait), is_slow), (Some((0, 6_000, 6_000)), true));
+}
+
+#[test]
+fn an_account_floods_only_in_a_crowd_and_by_asking_often() {
+    for (end, gap_ms, floods) in
+        [(End::NoRoom, 100, true), (End::Pending, 100, false), (End::NoRoom, 3_000, false)]
+    {
+        let mut it = Clocked::new();
+        it.arrive(100, 0);
+        it.leave(100, 0, end);
+        (0..6).for_each(|number| it.arrive(number, number * gap_ms));
+        assert_eq!(it.pay(0..6, 16).flooding.is_some(), floods);
+    }
 }
 
 #[test]
