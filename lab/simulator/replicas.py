@@ -62,6 +62,8 @@ BUGS = [
     ),
     Bug("open votes are not repeated", "self.repeat(place);", "if !BUG { SOUND }", "a_link_that_comes_late", "left == right"),
     Bug("a lost leader's blocks stay put", "self.pass_on();", "if !BUG { SOUND }", "sent_only_to_some", "seed"),
+    Bug("blocks come one by one", "(child - held)", "(SOUND * u64::from(!BUG))", "lacks_eighty_blocks", "gap of"),
+    Bug("a lost peer is waited for", "peers.iter().any(is_lost)", "SOUND && !BUG", "lacks_eighty_blocks", "gap of"),
     Bug("to resign is free", "|| self.grew_at > self.term_began", "SOUND && !BUG", "keeps_resigning", "left == right"),
     Bug(
         "one objection gives a term up",

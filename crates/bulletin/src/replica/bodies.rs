@@ -30,7 +30,9 @@ const KEPT_BYTES: usize = 32 << 20;
 /// A longer gap is left to the reader.
 const MAX_GAP_BLOCKS: u64 = 256;
 /// Of one sender's outlines that nobody has had a use for yet. The engine takes no proposal that is further ahead.
-const MAX_OFFERS: usize = 2 * VIEWS_AHEAD as usize + 8;
+const MAX_OFFERS: usize = 2 * VIEWS_AHEAD as usize + MAX_ANCESTORS as usize;
+/// So many may come with a block: a second's worth, at the quickest pace.
+pub(super) const MAX_ANCESTORS: u16 = 40;
 /// What is missing may be on its way.
 const ASK_AFTER: Duration = Duration::from_millis(25);
 /// A block is asked for until nobody has wanted it for this long.
@@ -107,16 +109,36 @@ impl Offer {
     }
 }
 
+/// A peer that can be asked for blocks.
+#[derive(Clone, Copy)]
+pub(super) struct Helper {
+    pub place: usize,
+    /// How long its answer may take.
+    pub time: Duration,
+    pub is_heard: bool,
+}
+
 struct Want {
     until: Instant,
     ask_at: Instant,
     asked: usize,
+    /// The first peer that was asked, until a second is. If it falls silent, that need not wait. Later ones get their time, since
+    /// it may be a large answer that holds up the echoes.
+    first_asked: Option<usize>,
     is_notarized: bool,
+    ancestors: u16,
 }
 
 impl Want {
     fn new(now: Instant) -> Self {
-        Self { until: now, ask_at: now + ASK_AFTER, asked: 0, is_notarized: false }
+        Self {
+            until: now,
+            ask_at: now + ASK_AFTER,
+            asked: 0,
+            first_asked: None,
+            is_notarized: false,
+            ancestors: 0,
+        }
     }
 }
 
@@ -210,31 +232,46 @@ impl Bodies {
         }
     }
 
+    /// The same for a final block beyond a log of this height, and for those that we lack right before it. Each names only its
+    /// parent, so to ask for them by their hashes would take a round trip for each.
+    pub fn want_final(&mut self, hash: Hash, height: u64, now: Instant) {
+        self.want(hash, true, now);
+        let mut newest_first = self.by_height.keys().rev().take_while(|(it, _)| *it > height);
+        let child = newest_first.find(|(_, it)| self.known[it].block.parent == hash);
+        let Some(((child, _), want)) = child.zip(self.wanted.get_mut(&hash)) else { return };
+        let held = newest_first.find(|(it, _)| it < child).map_or(height, |(it, _)| *it);
+        want.ancestors = (child - held).saturating_sub(2).min(MAX_ANCESTORS.into()) as u16;
+        if want.ancestors > 0 && want.asked == 0 {
+            want.ask_at = now;
+        }
+    }
+
     /// The blocks that we lack, and that a quorum has voted for.
     pub fn wanted(&self) -> Vec<Hash> {
         self.wanted.iter().filter(|(_, want)| want.is_notarized).map(|(hash, _)| *hash).collect()
     }
 
-    /// What to ask of whom now. `peers` are the nearest first, each with the time that its answer may take.
+    /// What to ask of whom now. `peers` are the nearest first.
     pub fn requests(
         &mut self,
-        peers: &[(usize, Duration)],
+        peers: &[Helper],
         find: &impl Fn(&Hash) -> Option<Bytes>,
         now: Instant,
     ) -> Vec<(usize, AboutBlock)> {
         let mut requests = Vec::new();
         // The engine takes one proposal at a time, so asking only for what it wants would cost a round trip for each.
-        for &(peer, time) in peers {
+        for &Helper { place: peer, time, .. } in peers {
             for offer in self.offers[peer].iter_mut().filter(|it| it.ask_at.is_some_and(|at| at <= now)) {
                 let (hash, places) = (offer.outline.hash, offer.fill(find));
                 offer.ask_at = None;
                 if !places.is_empty() {
-                    requests.push((peer, AboutBlock::Want { hash, places }));
+                    requests.push((peer, AboutBlock::Want { hash, ancestors: 0, places }));
                     // Only once, or a liar's outlines would keep us from asking others.
                     let want = self.wanted.entry(hash).or_insert(Want::new(now));
                     if want.asked == 0 {
                         (want.until, want.ask_at, want.asked) =
                             (want.until.max(now + time), now + time, peers.len());
+                        want.first_asked = Some(peer);
                     }
                 }
             }
@@ -243,11 +280,15 @@ impl Bodies {
             if now >= want.until || peers.is_empty() {
                 continue;
             }
-            if want.ask_at <= now && self.build(&hash, find).is_none() {
-                let (peer, time) = peers[want.asked % peers.len()];
+            let is_lost =
+                |it: &Helper| Some(it.place) == want.first_asked && !it.is_heard && peers[0].is_heard;
+            if (want.ask_at <= now || peers.iter().any(is_lost)) && self.build(&hash, find).is_none() {
+                let Helper { place: peer, time, .. } = peers[want.asked % peers.len()];
+                want.first_asked = (want.asked == 0).then_some(peer);
                 let rounds = (want.asked / peers.len()).clamp(1, 4) as u32;
                 (want.ask_at, want.asked) = (now + time * rounds, want.asked + 1);
-                requests.push((peer, AboutBlock::Want { hash, places: Vec::new() }));
+                requests
+                    .push((peer, AboutBlock::Want { hash, ancestors: want.ancestors, places: Vec::new() }));
             }
             self.wanted.insert(hash, want);
         }

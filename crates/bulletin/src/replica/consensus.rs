@@ -151,7 +151,7 @@ impl Consensus {
             match next {
                 Err(missing) if self.body(&missing).is_some() => {}
                 Err(missing) => {
-                    lock(&self.bodies).want(missing, true, self.now());
+                    lock(&self.bodies).want_final(missing, node.log.height(), self.now());
                     break;
                 }
                 // Readers could not take a long run without certificates, so that is left to this replica's own reader.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::{
-    bodies::{Bodies, Body},
+    bodies::{Bodies, Body, Helper},
     demands::Demands,
     inventory::Inventory,
     messages::{AboutBlock, Beat, Mood, News, Piece},
@@ -31,7 +31,7 @@ pub fn messages() -> Vec<Bytes> {
         pieces: (0..).zip(bytes.chunks(30)).map(piece).collect(),
     };
     let body = Body::new(RawBlock::new(5, 6, [7; 32], &[append.clone(), append]));
-    let want = AboutBlock::Want { hash: body.hash, places: vec![0, 5] };
+    let want = AboutBlock::Want { hash: body.hash, ancestors: 3, places: vec![0, 5] };
     vec![
         news.to_bytes(),
         body.outline(|_, _, _| true),
@@ -58,7 +58,11 @@ pub fn hear(cluster: &Cluster, message: &[u8]) {
     if let AboutBlock::Outline(outline) = about {
         let (mut bodies, hash, find) = (Bodies::new(1), outline.hash, |_: &_| None);
         (0..2).for_each(|_| bodies.offered(0, outline.clone(), now));
-        bodies.requests(&[(0, Duration::ZERO)], &find, now + Duration::from_secs(1));
+        bodies.requests(
+            &[Helper { place: 0, time: Duration::ZERO, is_heard: true }],
+            &find,
+            now + Duration::from_secs(1),
+        );
         assert!(bodies.build(&hash, &find).is_none_or(|it| it.block.header().hash() == hash));
     }
 }

@@ -1,6 +1,6 @@
 //! What runs beside the engine: beats, demands, the trade in blocks, and the way of final ones into the log.
 
-use std::{collections::HashSet, convert::Infallible, time::Duration};
+use std::{collections::HashSet, convert::Infallible, iter::successors, time::Duration};
 
 use commonware_codec::Encode;
 use commonware_consensus::{Viewable, simplex::types::Vote};
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::{
     ReplicaError,
-    bodies::Body,
+    bodies::{Body, MAX_ANCESTORS},
     censorship::Watch,
     consensus::Consensus,
     lookout::Situation,
@@ -223,21 +223,27 @@ pub(super) async fn trade_blocks(consensus: &Consensus, mut blocks: impl Receive
                 }
                 consensus.offered.notify_waiters();
             }
-            Ok(AboutBlock::Want { hash, places })
-                if spent_until[place] <= now + node.cluster.time_for_largest_block() =>
-            {
+            Ok(AboutBlock::Want { .. })
+                if spent_until[place] > now + node.cluster.time_for_largest_block() => {}
+            Ok(AboutBlock::Want { hash, ancestors, places }) => {
                 let logged =
                     || node.log.certified().filter(|it| it.hash == hash).map(|it| Body::new(it.block));
                 let known = lock(bodies).get(&hash);
-                if let Some(body) = known.or_else(logged) {
+                let chain = successors(known.or_else(logged), |it| lock(bodies).get(&it.block.parent));
+                let mut answers = Vec::new();
+                for body in chain.take(1 + usize::from(ancestors.min(MAX_ANCESTORS))) {
                     let answer = body
                         .outline(|at, _, _| places.is_empty() || places.binary_search(&(at as u32)).is_ok());
                     let time = Duration::from_secs(answer.len() as u64) / node.cluster.bytes_per_s.get() / 2;
                     spent_until[place] = spent_until[place].max(now) + time;
-                    consensus.send(place, answer, false);
+                    answers.push(answer);
+                    if spent_until[place] > now + node.cluster.time_for_largest_block() {
+                        break;
+                    }
                 }
+                answers.into_iter().rev().for_each(|answer| consensus.send(place, answer, false));
             }
-            Ok(AboutBlock::Want { .. }) | Err(_) => {}
+            Err(_) => {}
         }
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     Timing,
+    bodies::Helper,
     messages::{Beat, Mood},
     rota::{leader_of, term_of},
 };
@@ -418,12 +419,15 @@ impl Lookout {
             .any(|peer| is_restless(peer) && peer.echoed.is_some_and(|(_, at)| now - at < REST_AFTER))
     }
 
-    /// The peers, those with the freshest echoes first, and how long an answer from each may take.
-    pub fn nearest(&self, now: Instant) -> Vec<(usize, Duration)> {
+    /// The peers, those with the freshest echoes first. The last echo of a near one
+    /// that has just been lost is fresher than any of a far one, so the silent come last.
+    pub fn nearest(&self, now: Instant) -> Vec<Helper> {
         let mut places: Vec<_> = (0..self.peers.len()).filter(|place| *place != self.me).collect();
-        places.sort_by_key(|place| self.peers[*place].lag(self.origin.0, now));
+        places.sort_by_key(|place| (!self.hears(*place, now), self.peers[*place].lag(self.origin.0, now)));
         let limit = self.echo_limit();
-        places.into_iter().map(|it| (it, self.peers[it].allowance().unwrap_or(limit).min(limit))).collect()
+        let time = |place: usize| self.peers[place].allowance().unwrap_or(limit).min(limit);
+        let helper = |place| Helper { place, time: time(place), is_heard: self.hears(place, now) };
+        places.into_iter().map(helper).collect()
     }
 
     pub fn next_beat_at(&self) -> Instant {

@@ -92,8 +92,9 @@ kinds! {
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub(super) enum AboutBlock {
         0 => Outline(outline: Outline),
-        /// Asks for an outline that carries the entries at these places, which ascend. With none, it carries all.
-        1 => Want { hash: Hash, places: Vec<u32> },
+        /// Asks for an outline that carries the entries at these places, which ascend. With none, it carries all. So do
+        /// those of as many `ancestors`, which come first.
+        1 => Want { hash: Hash, ancestors: u16, places: Vec<u32> },
     }
 }
 
@@ -121,7 +122,7 @@ mod tests {
             parent: [7; 32],
             parts,
         });
-        let want = AboutBlock::Want { hash: [1; 32], places: vec![0, 5] };
+        let want = AboutBlock::Want { hash: [1; 32], ancestors: 3, places: vec![0, 5] };
         assert_eq!(News::from_bytes(news.to_bytes()).as_ref(), Ok(&news));
         [&outline, &want]
             .into_iter()

@@ -62,6 +62,12 @@ pub async fn swell(world: &mut World, longest_ms: u64) {
     (0..world.layout.replicas).for_each(|place| world.fault(place, |it| it.delay = ms(0)));
 }
 
+pub async fn keep_the_south_away(world: &mut World, away_ms: u64) {
+    world.fault(4, |it| it.is_cut_off = true);
+    world.run(ms(away_ms)).await;
+    world.fault(4, |it| it.is_cut_off = false);
+}
+
 /// For a moment, 3,000 entries a second reach neither Asia nor the south.
 pub async fn starve_the_far(world: &mut World) {
     for _ in 0..40 {
@@ -89,15 +95,17 @@ fn row(name: &str, layout: Layout, before: impl Fn(&mut World), fault: impl Asyn
             fault(world).await;
             world.run(ms(3_000)).await;
             world.drain(ms(20_000)).await;
-            let (waits, after) = (world.waits(since), counts(world));
+            let (waits, held, after) =
+                (world.waits(since), world.waits_in_four_regions(since), counts(world));
             let share = |percent: usize| waits[(waits.len() - 1) * percent / 100].as_millis();
             let rate =
                 |place: usize| (after.2[place] - bytes[place]) as u128 / (elapsed() - since).as_millis();
             println!(
-                "{name:42} median {:4} p99 {:4} longest {:4} gap {:4} syncs a block {:.1} kB/s {:4} and {:4} terms {:?}",
+                "{name:42} median {:4} p99 {:4} longest {:4} p99 in four regions {:4} gap {:4} syncs a block {:.1} kB/s {:4} and {:4} terms {:?}",
                 share(50),
                 share(99),
                 share(100),
+                held.get(held.len().saturating_sub(1) * 99 / 100).map_or(0, Duration::as_millis),
                 world.longest_gap(since).as_millis(),
                 (after.1 - syncs) as f64 / (after.0 - height) as f64,
                 rate(0),
@@ -125,7 +133,7 @@ fn figures() {
     );
     row("at rest", all, nothing, async |_| {});
     row("burst", all, nothing, async |world| burst(world));
-    for (region, name) in ["east", "west", "Europe"].into_iter().enumerate() {
+    for (region, name) in ["east", "west", "Europe", "Asia", "south"].into_iter().enumerate() {
         row(&format!("{name} is being lost"), all, nothing, async |world| {
             burst(world);
             lose_provider(world, region);
@@ -166,6 +174,14 @@ fn figures() {
         row(&format!("the south is {behind_ms} behind, and the east goes"), all, nothing, async |world| {
             world.processor(4).steal(ms(behind_ms));
             let before = ms(behind_ms - 100 + world.rng.gen_range(0..300));
+            world.run(before).await;
+            lose_provider(world, 0);
+        });
+    }
+    for away_ms in [700, 2_000] {
+        row(&format!("the south is back after {away_ms}, and the east goes"), all, nothing, async |world| {
+            keep_the_south_away(world, away_ms).await;
+            let before = ms(world.rng.gen_range(0..400));
             world.run(before).await;
             lose_provider(world, 0);
         });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     clock::elapsed,
-    figures::{burst, ceremony, lose_provider, steal, swell},
+    figures::{burst, ceremony, keep_the_south_away, lose_provider, steal, swell},
     net::Lie,
     world::{Layout, PROVIDERS, THIN_BYTES_PER_S, World, ms, play},
 };
@@ -91,6 +91,20 @@ fn blocks_that_a_lost_leader_sent_only_to_some_do_not_hold_up_the_next() {
             assert!(world.longest_gap(since) < ms(400), "seed {seed}: {:?}", world.longest_gap(since));
         });
     }
+}
+
+/// It votes for no entries while its log lacks 30 blocks, and a block names only its parent. Its reader is kept from helping.
+#[test]
+fn a_needed_voter_that_lacks_eighty_blocks_gets_them_in_a_few_round_trips() {
+    play(0, PROVIDERS, async |world| {
+        world.fault(4, |it| it.reads_from = ms(100_000));
+        keep_the_south_away(world, 2_000).await;
+        world.run(ms(200)).await;
+        let since = elapsed();
+        lose_provider(world, 0);
+        world.run(ms(3_000)).await;
+        assert!(world.longest_gap(since) < ms(1_000), "a gap of {:?}", world.longest_gap(since));
+    });
 }
 
 #[test]

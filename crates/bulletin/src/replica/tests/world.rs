@@ -61,6 +61,8 @@ struct Record {
     sent: Vec<(Duration, bool)>,
     /// The replicas that have called each final, and when the last of `f + 1` did.
     witnesses: Vec<(u32, Option<Duration>)>,
+    /// When each became final in a fourth region.
+    in_four_regions: BTreeMap<usize, Duration>,
     /// Blocks that some replica has served, with when the first did, and the view of the certificate.
     blocks: BTreeMap<u64, (Hash, Duration, u64)>,
     /// How far each replica has served the log from its present disk.
@@ -308,6 +310,16 @@ impl World {
         waits
     }
 
+    /// The same until replicas in four regions did, for those that got so far. Two thirds of the members read from those.
+    pub fn waits_in_four_regions(&self, since: Duration) -> Vec<Duration> {
+        let record = lock(&self.record);
+        let all = record.in_four_regions.iter().map(|(tag, done)| (record.sent[*tag], *done));
+        let all = all.filter(|((sent, is_small), _)| *sent >= since && *is_small);
+        let mut waits = Vec::from_iter(all.map(|((sent, _), done)| done - sent));
+        waits.sort();
+        waits
+    }
+
     /// The longest time since then in which no replica got a new final block.
     pub fn longest_gap(&self, since: Duration) -> Duration {
         let mut times: Vec<_> =
@@ -427,8 +439,12 @@ async fn note_blocks(node: &Node, nodes: &Nodes, net: &Mutex<Net>, record: &Mute
 
 async fn note_entries(node: &Node, mut finals: mpsc::Receiver<(u64, u64)>, record: &Mutex<Record>) {
     while let Some((tag, _)) = finals.recv().await {
-        let (witnesses, done) = &mut lock(record).witnesses[tag as usize];
+        let Record { witnesses, in_four_regions, .. } = &mut *lock(record);
+        let (witnesses, done) = &mut witnesses[tag as usize];
         *witnesses |= 1 << node.me.unwrap();
+        if ((*witnesses | *witnesses >> 5) & 0b11111).count_ones() == 4 {
+            in_four_regions.entry(tag as usize).or_insert(elapsed());
+        }
         if witnesses.count_ones() as usize > node.cluster.max_faulty() {
             done.get_or_insert(elapsed());
         }
