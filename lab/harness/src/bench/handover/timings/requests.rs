@@ -189,11 +189,22 @@ pub(super) fn write_series(story: &Story, waits: &[Wait], span: &Range<f64>, out
     let (payouts, sweeps) =
         (story.taken(Purpose::Payout, &(0.0..f64::MAX)), story.taken(Purpose::Sweep, span));
     let finals = super::phases::final_blocks(story.trace, span);
+    let accepted = story.history.events().filter_map(|(block, event)| match event {
+        Event::Accepted { sequence, .. } => Some((*sequence, tag(&block.hash))),
+        _ => None,
+    });
+    let (accepted, threshold) =
+        (HashMap::<_, _>::from_iter(accepted), story.history.genesis.charter.committee.threshold());
+    let until_held = |wait: &Wait| {
+        let synced = story.trace.marks(Point::Synced, *accepted.get(&wait.sequence?)?);
+        Some(synced.get(threshold - 1)?.time - ms(wait.scheduled_us))
+    };
     let row = |step: usize| {
         let from = span.start + step as f64 * STEP_MS;
         let times = from..if from + 1.5 * STEP_MS > span.end { span.end } else { from + STEP_MS };
         let per_s = |count: usize| number(count as f64 * 1e3 / (times.end - times.start));
-        let sent = || waits.iter().filter(|it| times.contains(&ms(it.scheduled_us))).map(|it| it.wait_ms);
+        let requests = || waits.iter().filter(|it| times.contains(&ms(it.scheduled_us)));
+        let sent = || requests().map(|it| it.wait_ms);
         let count = |taken: &[(f64, &Plan)], size: fn(&Plan) -> usize| {
             per_s(taken.iter().filter(|(time, _)| times.contains(time)).map(|(_, plan)| size(plan)).sum())
         };
@@ -208,6 +219,7 @@ pub(super) fn write_series(story: &Story, waits: &[Wait], span: &Range<f64>, out
             number(percentile(sent(), 99)),
             number(percentile(gaps, 100)),
             count(&sweeps, |it| it.planned.inputs.len()),
+            number(percentile(requests().map(|it| until_held(it).unwrap_or(ENDLESS)), 99)),
         ]
     };
     out.table(
@@ -220,6 +232,7 @@ pub(super) fn write_series(story: &Story, waits: &[Wait], span: &Range<f64>, out
             "p99",
             "The log's longest gap",
             "Coins swept a second",
+            "p99 until t signers have synced the block that accepts it",
         ],
         (0..((span.end - span.start) / STEP_MS).round().max(1.0) as usize).map(row),
     );
