@@ -216,9 +216,10 @@ impl Sources {
         let best = match self.current {
             None => up.min_by_key(|&i| {
                 let place = (i + self.favourite) % self.replicas.len();
-                let lacks_next =
-                    self.replicas[i].height <= self.delivered && self.replicas[i].live_at.is_none();
-                (lacks_next, shunned_until(i), distance(i).as_millis() / NEAR.as_millis(), place)
+                // A log that stands still gives no more than it has, and to find that out takes all our patience.
+                let end = self.replicas[i].live_at.map_or(self.replicas[i].height, |_| u64::MAX);
+                let (lacks_next, steps) = (end <= self.delivered, distance(i).as_millis() / NEAR.as_millis());
+                (lacks_next, shunned_until(i), Reverse(end), steps, place)
             }),
             // It may still deliver each block just in time. But the replicas measure one another better than we can.
             Some(source) if limps(&source) => up
@@ -277,6 +278,18 @@ mod tests {
             returns.extend((sources.choose(now) == Some(2)).then_some(half_second / 2));
         }
         assert_eq!(returns, [0, 2, 5, 10, 19, 36]);
+    }
+
+    #[test]
+    fn of_logs_that_stand_still_the_longest_is_read_unless_its_replica_has_just_failed() {
+        let (mut sources, now) = (Sources::new(4, 0, 3, EXTENSION), Instant::now());
+        for expected in [3, 1] {
+            for (replica, height) in [3, 5, 4, 23].into_iter().enumerate() {
+                sources.heard(replica, height, false, now, Duration::ZERO);
+            }
+            assert_eq!(sources.choose(now), Some(expected));
+            sources.leave(now);
+        }
     }
 
     #[test]
