@@ -143,6 +143,9 @@ impl Gateway {
 
     /// The problem to answer with, at the newest position.
     pub fn problem(&self, fault: Fault) -> Problem {
+        // What an old view would defer may be welcome by now.
+        let is_old = matches!(fault, Fault::Deferred(_)) && !self.is_caught_up();
+        let fault = if is_old { Fault::CatchingUp } else { fault };
         let is_unconfirmed = matches!(fault, Fault::CatchingUp) && self.present.unconfirmed_for().is_some();
         // Anyone can be slow to send.
         let is_ours = !matches!(fault, Fault::SlowBody);

@@ -11,6 +11,7 @@ use std::{
 use anyhow::Result;
 use bitcoin::Amount;
 use client::{Client, api::SignedRequest};
+use federation::{RequestId, Timestamp};
 use futures::future::{join_all, try_join_all};
 use harness::{Devnet, Options, PATIENCE, Role, eventually};
 use serde_json::{Value, json};
@@ -163,5 +164,12 @@ async fn a_gateway_that_is_not_ready_passes_requests_on_while_the_log_decides_th
         SignedRequest::new(&federation, &secret, &ledger::sim::nobody(), Amount::from_sat(10_000), None);
     devnet.gateway(1).withdraw(&request, PATIENCE).await?;
     assert!(!is_ready().await?);
+
+    // Its view may be of any age, so it gives no reason for a deferral.
+    let id = RequestId::new(Timestamp(service::now_ms() + 3_600_000), [0; 10]);
+    let (nobody, amount) = (ledger::sim::nobody(), Amount::from_sat(10_000));
+    let early = SignedRequest::with_id(&federation, &secret, id, &nobody, amount, None);
+    let error = devnet.gateway(1).withdraw_at(0, &early).await.unwrap_err();
+    assert!(error.is_catching_up(), "{error}");
     Ok(())
 }
