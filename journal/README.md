@@ -259,4 +259,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 307 | [What the protocol page left out](307-what-the-protocol-page-left-out.md) | Only internals went, so it misses its budget. The fingerprint had lacked a decision. | Yes |
 | 308 | [What the architecture left out](308-what-the-architecture-left-out.md) | The page gives each idea, and this the finer points. | Yes |
 | 309 | [What SECURITY.md left out](309-what-security-left-out.md) | Open bugs have one list, and U2 and U3 name their exceptions. | Yes |
+| 311 | [The manual, followed](311-the-manual-followed.md) | Every step that was tried worked. Little was said twice, so it misses its budget. | Yes |
 | 285 | [The last series](285-the-last-series.md) | Every row on real machines, and what stands in the way. | |

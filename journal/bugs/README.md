@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, which tests show it, and what the fix cost. Some have [longer notes](notes.md). Bugs 1 to 52 were known at `d894cfd`, and later ones were found since.
-Where a bug is not wholly fixed, its file gives the argument for that. The [README](../../README.md#known-issues) says what is left, the worst first.
+Where a bug is not wholly fixed, its file gives the argument for that. [The known issues](../../docs/known-issues.md) say what is left, the worst first.
 The costs here are summaries, and most have not been measured. [The list of outcomes](outcomes.md) says what became of each smaller weakness and each eased test.
 
 | | Bug | Status | What the fix cost |
