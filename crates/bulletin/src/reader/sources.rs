@@ -204,7 +204,13 @@ impl Sources {
             self.replicas[source].shun.fault(now, Backoff { first: term, longest: 2 * term });
             self.replicas[source].heard_at = None;
         }
-        self.debt = None;
+        // Whoever has been silent meanwhile may have been lost with it, and must answer again before it is chosen.
+        if let Some(debt) = self.debt.take() {
+            let top = self.replicas.iter().map(|standing| standing.height).max().unwrap_or(0);
+            for standing in self.replicas.iter_mut().filter(|it| it.height < top) {
+                standing.heard_at.take_if(|at| *at < debt.since);
+            }
+        }
     }
 
     /// Picks a source if there is none, if it limps, or if a good one is clearly nearer. Returns it if it is new.
@@ -290,6 +296,22 @@ mod tests {
             assert_eq!(sources.choose(now), Some(expected));
             sources.leave(now);
         }
+    }
+
+    #[test]
+    fn a_near_replica_that_fell_silent_with_the_source_is_not_chosen_until_it_answers() {
+        let (mut sources, start) = (Sources::new(4, 0, 10, EXTENSION), Instant::now());
+        let (near, far, at) = (Duration::ZERO, 5 * NEAR, |ms| start + Duration::from_millis(ms));
+        (0..2).for_each(|replica| sources.heard(replica, 10, true, start, near));
+        assert_eq!(sources.choose(start), Some(0));
+        sources.heard(2, 11, true, at(400), far);
+        let due = sources.deadline(at(500), 0).unwrap();
+        sources.leave(due);
+        assert_eq!(sources.choose(due), Some(2));
+        sources.delivered(11, 0, Duration::ZERO);
+        assert_eq!(sources.choose(at(900)), None);
+        sources.heard(1, 11, true, at(900), near);
+        assert_eq!(sources.choose(at(900)), Some(1));
     }
 
     #[test]
