@@ -261,3 +261,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 309 | [What SECURITY.md left out](309-what-security-left-out.md) | Open bugs have one list, and U2 and U3 name their exceptions. | Yes |
 | 311 | [The manual, followed](311-the-manual-followed.md) | Every step that was tried worked. Little was said twice, so it misses its budget. | Yes |
 | 285 | [The last series](285-the-last-series.md) | Every row on real machines, and what stands in the way. | |
+| 275 | [A gateway that only lags](275-a-gateway-that-only-lags.md) | It passes requests on. Why `catching_up` came, and how readers choose a source. | Yes |
+| 276 | [A needed voter that is behind](276-a-needed-voter-that-is-behind.md) | It fetches 40 blocks a round trip. Lost packets, and the log's figures against its targets. | Yes |

@@ -406,3 +406,7 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 1011 | [A waiting sponsor asked about its whole wallet in every step](1011-a-waiting-sponsor-surveyed-its-wallet.md) | fixed | |
 | 1012 | [A restored gateway said that a cancellation's proof was yet to come](1012-a-cancellations-proof-was-never-to-come.md) | fixed before any release | |
 | 1013 | [A stranger's refusal broke the released client's proofs](1013-a-strangers-refusal-broke-released-clients.md) | fixed before any release | The released client names the wrong reason for a policy's refusal. |
+| 990 | [A gateway that lagged by half a second turned requests away](990-a-lagging-gateway-turned-requests-away.md) | fixed | One that has lost the log holds calls for 3 s longer. |
+| 991 | [A needed voter fetched one block in each round trip](991-a-voter-fetched-one-block-a-round-trip.md) | fixed before any release | |
+| 992 | [A reader tried short logs first](992-a-reader-tried-short-logs-first.md) | fixed | Its first source still costs a replica a second. |
+| 993 | [A reader left one lost replica for another](993-a-reader-left-one-lost-replica-for-another.md) | fixed | A reader whose source is lost still loses about a second. |
