@@ -1,9 +1,11 @@
 use std::{ops::Range, time::Duration};
 
 use federation::{Amount, Request};
+use parking_lot::Mutex;
 
 use super::{
     arrivals::{End, Id},
+    attempt::Attempt,
     *,
 };
 use crate::{
@@ -11,6 +13,7 @@ use crate::{
         Index,
         tests::{payout, request},
     },
+    problem::Fault,
     testing,
 };
 
@@ -117,10 +120,17 @@ fn a_request_that_is_refused_or_given_up_counts_for_nothing() {
 
 #[test]
 fn junk_that_keeps_coming_back_never_waits() {
-    let mut it = Clocked::new();
-    for second in 0..20 {
-        it.leave(0, 1_000 * second, End::NoRoom);
-        assert_eq!(it.pace_after(second + 1..second + 2).wait, None);
+    let (Clocked(history, start), knows_no_account) = (Clocked::new(), testing::state(0, &[]));
+    let (waits, busy) = (Mutex::new(history), Fault::Busy.at(knows_no_account.position()));
+    for came in (0..20).map(|second| start + Duration::from_secs(second)) {
+        let (mut unchecked, mut signed) = (Attempt::new(&waits, came), Attempt::new(&waits, came));
+        unchecked.begin(&asked(0), name(0));
+        unchecked.end(Some(&busy));
+        signed.begin(&asked(1), name(1));
+        signed.is_signed(&asked(1), &knows_no_account);
+        waits.lock().advance(came + Duration::from_secs(1));
+        signed.end(Some(&busy));
+        assert_eq!(waits.lock().pace().wait, None);
     }
 }
 

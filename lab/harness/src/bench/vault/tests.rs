@@ -108,11 +108,7 @@ fn a_deposit_that_the_mempool_evicts_is_paid_again_and_mined_once() {
 /// In the first, payouts move much of the value. In the second, young coins are about one in a hundred.
 #[test]
 fn a_forecast_knows_what_payouts_move_and_rests_on_no_guess_of_unsettled_deposits() {
-    let drawn = Scenario::drawn(113);
-    // The same payouts, each with a tenth of the withdrawals.
-    let (withdrawal_rate, median_withdrawal) = (drawn.withdrawal_rate / 10.0, drawn.median_withdrawal * 10.0);
-    let patience = [("sweep_patience_blocks".to_owned(), "100".to_owned())];
-    let paying = Scenario { withdrawal_rate, median_withdrawal, ..drawn }.play(&patience, 113);
+    let paying = Scenario::drawn(113).play(&[("sweep_patience_blocks".into(), "50".into())], 113);
     for figures in [paying, Scenario::drawn(160).play(&[], 160)].map(Result::unwrap) {
         assert!(figures.correct && figures.forecast_error_percent <= 25, "{figures:#?}");
     }
