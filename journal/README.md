@@ -263,3 +263,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 285 | [The last series](285-the-last-series.md) | Every row on real machines, and what stands in the way. | |
 | 275 | [A gateway that only lags](275-a-gateway-that-only-lags.md) | It passes requests on. Why `catching_up` came, and how readers choose a source. | Yes |
 | 276 | [A needed voter that is behind](276-a-needed-voter-that-is-behind.md) | It fetches 40 blocks a round trip. Lost packets, and the log's figures against its targets. | Yes |
+| 295 | [Waits that nobody steers](295-waits-that-nobody-steers.md) | Only valid requests wait, and accounts that flood are timed apart. | Yes |
+| 296 | [The forecast's two misses](296-the-forecasts-two-misses.md) | Its payouts take coins, and its 99% are of what the books hold. | Yes |

@@ -343,7 +343,7 @@ The costs here are summaries, and most have not been measured. [The list of outc
 | 772 | [A Bitcoin node's delay counts three times in a withdrawal's wait](772-a-nodes-delay-counts-three-times.md) | fixed | Signatures reach the log later, by the node's answer. |
 | 773 | [A queue of payouts called up every stand-by](773-a-queue-called-up-stand-bys.md) | fixed | A lying lead can take nearly a wave over each payout of a queue. |
 | 800 | [A sponsor's own child pinned a payout](800-a-sponsors-own-child-pinned-a-payout.md) | fixed | One block, and a merge's fee. |
-| 801 | [A log that nobody read froze a node](801-an-unread-log-froze-a-node.md) | partly fixed | A thread, and a switch to it for each line. |
+| 801 | [A log that nobody read froze a node](801-an-unread-log-froze-a-node.md) | fixed | A thread, and a switch to it for each line. |
 | 802 | [With the first name server down, no named host was reached](802-a-slow-name-server-hid-every-host.md) | fixed | While lookups are slow, a host that has moved is tried once more at its old address. |
 
 ## What the fixes cost together
@@ -400,7 +400,7 @@ The fixes between `8fc66424` and `c2bf36bd` cost nothing that this benchmark sho
 | 921 | [A false length in a snapshot could end the process](921-a-false-length-in-a-snapshot.md) | fixed before any release | |
 | 950 | [The verdict missed slow nodes, and the dashboard misled in seven ways](950-the-verdict-missed-slow-nodes.md) | fixed | A member with a slow Bitcoin node counts toward the margin that is shown. |
 | 951 | [A hung signer stayed ready, and a Bitcoin node's disk could hang it](951-a-hung-node-stayed-ready.md) | fixed | |
-| 965 | [A lying member showed as a broken path](965-a-liar-shows-as-a-broken-path.md) | open | The advice misleads. |
+| 965 | [A lying member showed as a broken path](965-a-liar-shows-as-a-broken-path.md) | fixed | Nothing. |
 | 960 | [A death just after a restart marked survivors](960-a-death-after-a-restart-marked-survivors.md) | fixed before any release | A cut link shows after 5 s. |
 | 1010 | [`init --sponsor` refused after a renewal](1010-init-refused-after-a-renewal.md) | fixed | |
 | 1011 | [A waiting sponsor asked about its whole wallet in every step](1011-a-waiting-sponsor-surveyed-its-wallet.md) | fixed | |
