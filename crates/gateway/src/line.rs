@@ -62,6 +62,11 @@ impl<T> Line<T> {
         if is_light { Load::Light } else { Load::Busy }
     }
 
+    /// Whether a request of this account waits.
+    pub fn holds(&self, key: &Key) -> bool {
+        self.accounts.get(key).is_some_and(|it| it.turn.is_some())
+    }
+
     /// The requests of light accounts that are served next, in order.
     pub fn light(&self) -> impl Iterator<Item = &Ticket> {
         self.turns.keys().map_while(|turn| if let Turn::Light(ticket) = turn { Some(ticket) } else { None })
@@ -72,7 +77,9 @@ impl<T> Line<T> {
         let since = |first: &Ticket| if first.0 > ticket.0 { 0 } else { ticket.1.saturating_sub(first.1) };
         let own = self.accounts.get(key).map(|it| &it.waiting);
         if let Some((own, first)) = own.and_then(|own| Some((own.len() as u64, own.keys().next()?))) {
-            return (since(first).min(self.waiting).min((1 + own) * self.turns.len() as u64), since(first));
+            // Most of the tickets since its first may be a flood's, which it need not wait for.
+            let waiting = since(first).min(self.waiting).min((1 + own) * self.turns.len() as u64);
+            return (waiting, since(first) * own / self.waiting);
         }
         let Some(first) = self.light().next() else { return (0, 0) };
         let is_last = self.turns.range(Turn::Light(ticket)..).next().is_none();
@@ -186,7 +193,7 @@ mod tests {
         let mut line = line(1, (0..10_000).map(|it| it % 500));
         assert!((0..2_000).all(|ticket| next(&mut line) == Some((ticket % 500, ticket))));
         assert_eq!(line.ahead(&account(999), plain(10_000)), (0, 0));
-        assert_eq!(line.ahead(&account(0), plain(10_000)), (8_000, 8_000));
+        assert_eq!(line.ahead(&account(0), plain(10_000)), (8_000, 16));
         line.join(account(999), false, plain(10_000), (999, 10_000));
         assert_eq!(next(&mut line), Some((999, 10_000)));
     }

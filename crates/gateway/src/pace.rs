@@ -8,12 +8,15 @@
 const SAVED_S: f64 = 0.15;
 /// An account with no other request on its way may borrow this much, and one with n a part in n + 1. Busy ones repay it.
 const BORROWED_S: f64 = 0.5;
-/// Only more work than this is a queue. Less may be distance, a lost member or a slow one, and holding back would not shorten it.
-const WANTED_WORK_MS: f64 = 350.0;
-/// Light accounts that have borrowed all they may raise that to this, which the state still allows them.
-const CROWDS_WORK_MS: f64 = 1_750.0;
-/// Work counts as standing only as fast as this, in ms a second. So the lump that a stall leaves holds nobody back.
-const STANDS_PER_S: f64 = 125.0;
+/// The work that the signers should have: beside a flood, and otherwise. Much of it may be distance or a slow member, which
+/// holding back would not shorten. So the second is nearly all that the state allows.
+const WANTED_WORK_MS: (f64, f64) = (60.0, 1_750.0);
+/// Only accounts with nothing on their way can run up a debt beyond this. It raises the work that is wanted beside a flood.
+const CROWD_FROM_S: f64 = 0.35;
+/// Busy accounts are a **flood** if they ask for this many times what is served. No queue would satisfy them.
+const FLOOD_FROM: f64 = 1.2;
+/// With this weight, other gateways have other requests, and this one cannot tell how many.
+const SPREAD_FROM: f64 = 1.5;
 /// The time over which the log's requests are counted.
 const LATELY_S: f64 = 1.0;
 /// A gateway counts as having passed on this much of the pace more. So one that was idle gets a share, and busy ones' shares
@@ -36,18 +39,22 @@ pub(crate) struct Pace {
     credit: f64,
     /// By [`Load`], what the log has lately carried: this gateway's requests, and all.
     lately: [(f64, f64); 2],
-    /// The least work that the signers have lately had.
-    standing_ms: f64,
+    /// The new requests that busy accounts have lately brought here.
+    asked: f64,
 }
 
 impl Pace {
-    /// The percentage of what turns have carried that should be passed on, now that the signers have had `work_ms` for `ms`.
-    /// It is above 100 unless a queue stands, so a low pace cannot confirm itself.
-    pub fn percent(&mut self, ms: u64, work_ms: u64) -> u64 {
-        self.standing_ms = (self.standing_ms + STANDS_PER_S * ms as f64 / 1_000.0).min(work_ms as f64);
-        let debt = ((-self.credit / self.per_s.max(1.0) - SAVED_S) / (BORROWED_S - SAVED_S)).clamp(0.0, 1.0);
-        let wanted_ms = WANTED_WORK_MS + debt * (CROWDS_WORK_MS - WANTED_WORK_MS);
-        (100.0 * wanted_ms / self.standing_ms.max(1.0)) as u64
+    /// The percentage of what turns have carried that should be passed on, if the signers have this much work. It is below
+    /// 100 only beside a flood, or a low pace would confirm itself. The state's least pace then keeps the turns busy.
+    pub fn percent(&self, work_ms: u64) -> u64 {
+        let ([(_, light), (own, _)], (least, most)) = (self.lately, WANTED_WORK_MS);
+        // If this gateway sees all that they ask, they are a flood only if they alone would overfill the turns.
+        let served = if self.weight(Load::Busy) > SPREAD_FROM { own } else { own + light };
+        let is_flooded = self.asked > FLOOD_FROM * served;
+        let debt = ((-self.credit / self.per_s.max(1.0) - CROWD_FROM_S) / (BORROWED_S - CROWD_FROM_S))
+            .clamp(0.0, 1.0);
+        let wanted_ms = if is_flooded { least + debt * (most - least) } else { most };
+        100 * wanted_ms as u64 / work_ms.max(1)
     }
 
     /// The log has gone on by this time. While it stands still, no credit comes.
@@ -57,6 +64,12 @@ impl Pace {
         self.credit = (self.credit + self.per_s * seconds).clamp(-2.0 * self.per_s, self.per_s * SAVED_S);
         let kept = (-seconds / LATELY_S).exp();
         self.lately = self.lately.map(|(own, all)| (own * kept, all * kept));
+        self.asked *= kept;
+    }
+
+    /// A busy account has asked. What it asks again was part of a backlog, which a longer queue may yet serve.
+    pub fn count_as_asked(&mut self, is_new: bool) {
+        self.asked = (self.asked + if is_new { 1.0 } else { -1.0 }).max(0.0);
     }
 
     pub fn count_on_the_log(&mut self, load: Load, is_own: bool) {
@@ -107,12 +120,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_work_that_stands_is_a_queue_and_a_crowd_of_light_accounts_may_build_a_longer_one() {
+    fn the_queue_is_kept_short_only_beside_a_flood_and_only_until_light_accounts_are_in_debt() {
         let mut pace = Pace::default();
-        assert!(pace.percent(60_000, 290) > 100 && pace.percent(400, 2_000) > 100);
-        assert_eq!(pace.percent(60_000, 700), 50);
         pace.advance(0, 3_000);
+        (0..3_000).for_each(|_| pace.count_on_the_log(Load::Busy, true));
+        let percents = [(true, 3_500), (true, 500), (false, 500), (true, 500)].map(|(is_new, count)| {
+            (0..count).for_each(|_| pace.count_as_asked(is_new));
+            pace.advance(0, 3_000);
+            pace.percent(250)
+        });
+        assert_eq!(percents, [700, 24, 700, 24]);
         (0..1_500).for_each(|_| pace.spend(Load::Light));
-        assert_eq!(pace.percent(0, 700), 250);
+        assert_eq!(pace.percent(250), 700);
     }
 }

@@ -116,7 +116,7 @@ impl Places {
         let (log_per_s, inner) = (state.params().log_bytes_per_s / REQUEST_BYTES, &mut *self.0.lock());
         let ms = state.uptime().since(std::mem::replace(&mut inner.fitted, state.uptime()));
         events.iter().for_each(|event| inner.count(state, event));
-        let percent = inner.lanes[Lane::Withdrawals as usize].1.percent(ms, state.work_ms());
+        let percent = inner.lanes[Lane::Withdrawals as usize].1.percent(state.work_ms());
         // What a crowd has borrowed waits at the replicas, where no priority passes it. A twelfth of the log lets that drain.
         let withdrawals = state.pace(percent).min(log_per_s - log_per_s / 12);
         for lane in [Lane::Withdrawals, Lane::Transfers, Lane::Controls, Lane::Parts, Lane::Doubtful] {
@@ -145,6 +145,16 @@ impl Places {
     /// A request's number, in the order in which this gateway first saw them.
     pub fn ticket(&self, name: Name, is_checked: bool) -> u64 {
         self.0.lock().ticket(name, is_checked)
+    }
+
+    /// Notes what busy accounts ask for. Call it before [`Self::ticket`], which makes a request old.
+    pub fn count_as_asked(&self, request: &Request, name: &Name) {
+        let inner = &mut *self.0.lock();
+        let is_new = inner.find(name).is_none();
+        let (line, pace) = &mut inner.lanes[Lane::Withdrawals as usize];
+        if request.is_withdrawal() && line.load(&request.signer()) == Load::Busy {
+            pace.count_as_asked(is_new);
+        }
     }
 
     /// If a request's turn would not come soon, says after how many seconds it should come back. This is cheap, and
@@ -203,8 +213,9 @@ impl Inner {
 
     fn retry_after_s(&self, lane: Lane, request: &Request, ticket: Ticket) -> Option<u16> {
         let ((line, pace), signer) = (&self.lanes[lane as usize], request.signer());
+        let load = if line.holds(&signer) { line.load(&signer) } else { Load::Light };
         // A place is held for less than a second.
-        let per_s = pace.own_per_s(line.load(&signer)).min(line.places.max(LEAST_PLACES) * 2).max(1);
+        let per_s = pace.own_per_s(load).min(line.places.max(LEAST_PLACES) * 2).max(1);
         let (waiting, older) = line.ahead(&signer, ticket);
         let seconds = (older / per_s).saturating_sub(1).clamp(1, MAX_RETRY_AFTER_S);
         (waiting * 1_000 > SOON_MS * per_s).then_some(seconds as u16)

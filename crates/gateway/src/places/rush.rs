@@ -158,6 +158,7 @@ impl Gateway<'_> {
         }
         name[..8].copy_from_slice(&call.to_le_bytes());
         let told = self.places.retry_after_s(state, request, &name);
+        self.places.count_as_asked(request, &name);
         let ticket = self.places.ticket(name, true);
         let is_held = || state.would_only_defer(request, state.now()) == Some(Deferral::AwaitingSignatures);
         if told.is_none() && may_wait && state.vault().unsigned_payouts().nth(5).is_some() && is_held() {
@@ -330,8 +331,14 @@ fn a_step_from_idle_to_seven_eighths_of_what_turns_carry_holds_nobody_back() {
 /// Each measured turn is then as long as the gap between payouts, so a pace below the turns' would fall for ever.
 #[test]
 fn a_needed_signer_that_lags_or_stutters_costs_its_delay_and_none_of_the_rate() {
-    for (per_s, lag_ms, signer_stall_ms) in [(4_000, 250, 0), (3_600, 50, 400)] {
-        let it = play(2, mixed(per_s), SOUND, Machines { lag_ms, signer_stall_ms, ..SOUND });
+    let late = |lag_ms, signer_stall_ms| Machines { lag_ms, signer_stall_ms, ..SOUND };
+    let cases = [
+        (4_000, SOUND, late(250, 0)),
+        (3_600, SOUND, late(50, 400)),
+        (4_000, late(150, 200), late(150, 200)),
+    ];
+    for (per_s, first, then) in cases {
+        let it = play(2, mixed(per_s), first, then);
         assert!(it.wait_ms() < 1_500 && it.paid_at_last() > per_s * 97 / 100, "{it:?}");
     }
 }
@@ -360,5 +367,11 @@ fn bots_get_what_a_crowd_leaves_of_the_turns_and_hold_it_up_little() {
 fn a_crowd_beside_bots_gets_through_the_loss_of_a_provider() {
     let sweeping = Machines { turn_ms: 80, ..SOUND };
     let it = play(5, Demand { mixed: 50, crowd: 2_000, bots: 5_000 }, sweeping, A_PROVIDER_LOST);
-    assert!(it.wait_ms() < 1_500 && it.paid_at_last() > 2_520, "{it:?}");
+    assert!(it.wait_ms() < 1_500 && it.p99_ms[4] < 1_000 && it.paid_at_last() > 2_520, "{it:?}");
+}
+
+#[test]
+fn busy_accounts_that_come_back_after_a_gap_are_no_flood() {
+    let it = play(1, mixed(4_000), SOUND, Machines { gap_ms: 2_000, lag_ms: 100, turn_ms: 58, ..SOUND });
+    assert!(it.p99_ms[4] < 1_500 && it.paid_at_last() > 4_400, "{it:?}");
 }
