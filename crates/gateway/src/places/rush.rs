@@ -24,8 +24,8 @@ const ACCOUNTS: [u64; 3] = [8, 108, 20_000];
 /// The load begins after this long with 50 requests a second, and lasts until the second time. Trouble begins at the third.
 const TIMES_MS: [u64; 3] = [2_000, 27_000, 7_000];
 const TO_THE_LEADER_MS: u64 = 50;
-/// The round trip that a payout needs if it finds no queue, and the part of it that the state knows of.
-const TRIP_MS: (u64, u64) = (140, 70);
+/// The round trip that a payout needs if it finds no queue.
+const TRIP_MS: u64 = 140;
 
 /// Requests a second.
 #[derive(Clone, Copy, Default)]
@@ -283,10 +283,10 @@ fn play(seed: u64, demand: Demand, first: Machines, then: Machines) -> Figures {
                 Event::Planned { transaction } if transaction.is_payout() => {
                     let turn_ms = rng.gen_range(machines.turn_ms * 2 / 3..=machines.turn_ms * 4 / 3);
                     let last = signed_at;
-                    signed_at = (late_shown_at + TRIP_MS.0).max(last + turn_ms);
+                    signed_at = (late_shown_at + TRIP_MS).max(last + turn_ms);
                     // As a coordinator measures them. It cannot tell why an answer took so long.
                     let timing = Timing {
-                        total_ms: (signed_at - shown_at - TRIP_MS.1) as u16,
+                        total_ms: (signed_at - shown_at) as u16,
                         turn_ms: if shown_at < last { signed_at - last } else { 0 } as u16,
                         verdict_ms: 15,
                         ..Timing::default()
