@@ -241,7 +241,7 @@ Each numbered file records one decision: the problem, the options with their fig
 | 196 | [Half of the blocks for a handover](196-half-of-the-blocks.md) | Payouts leave a sweep half of each block, and busy accounts leave others an eighth. | Yes |
 | 197 | [Reads apart from requests](197-reads-apart.md) | Streams share their pages, and a quote waits for no list. | Yes |
 | 198 | [Prices and deadlines](198-prices-and-deadlines.md) | Three designs against a crowd, and a second reading of turns. | No: see 240 and 241 |
-| 235 | [A pace for the gateways](235-a-pace-for-the-gateways.md) | Light accounts may run ahead of it, busy ones repay, and the state bounds the queue by its time. | Yes |
+| 235 | [A pace for the gateways](235-a-pace-for-the-gateways.md) | Light accounts may run ahead of it, busy ones repay, and the state bounds the queue by its time. | In part: see 270 |
 | 240 | [A price for the last of the room](240-a-price-for-the-last-room.md) | Shares stay, and a signed priority fee passes a crowd. A posted price let one account set everyone's. | Yes |
 | 241 | [Above the maximum, deadlines, and what blocks pass over](241-the-maximum-deadlines-and-sponsors.md) | Withdrawals pay a dear market themselves, a deadline is an id dated back, and sponsors double what waits. | Yes |
 | 220 | [The run, measured](220-the-run-measured.md) | The run keeps every promise, and waits 1.4 to 13.6 s. Every row on real machines, with the founders' parameters. | Yes |
@@ -265,3 +265,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 276 | [A needed voter that is behind](276-a-needed-voter-that-is-behind.md) | It fetches 40 blocks a round trip. Lost packets, and the log's figures against its targets. | Yes |
 | 295 | [Waits that nobody steers](295-waits-that-nobody-steers.md) | Only valid requests wait, and accounts that flood are timed apart. | Yes |
 | 296 | [The forecast's two misses](296-the-forecasts-two-misses.md) | Its payouts take coins, and its 99% are of what the books hold. | Yes |
+| 270 | [A pace that confirmed itself](270-a-pace-that-confirmed-itself.md) | Gateways keep to ten unsigned payouts, and to six beside a flood. | Yes |
