@@ -32,7 +32,7 @@ In the run with 29,454, a robbed member's median answer for a sweep took 534 ms.
 | A reader uses every slot while its newest sighting is over 667 ms old | The table. `/readyz` no longer lapses at every gateway at once for a lag of a second |
 | A source that is left since it limps is shunned for 1 s, which doubles up to 32 | One that is well every other half second is gone back to 5 times in a minute, and not 59 |
 | Of logs that stand still, a reader takes the longest | See [bug 992](bugs/992-a-reader-tried-short-logs-first.md) |
-| A replica that fell silent with the source is not chosen next | By the logs of that one run, 1.7 s of its 3.3 |
+| A replica that fell silent with the source is not chosen next | By the logs of that one run, 1.7 s of its 3.3. In a staged one, 0.85 s for 19 of 20 signers |
 
 With the first, third and fourth, the run at one million coins had no `catching_up` on real machines. That is one run, and a later one met bug 993.
 

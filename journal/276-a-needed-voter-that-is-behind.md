@@ -63,14 +63,20 @@ This is from a writer's send, in any region, until replicas in four regions have
 | as the leader's provider is lost | 584; 590; 597 | 650 | 50 |
 | the same while all replicas stop for up to 150 ms, about once a second | 457; 702; 937 | | 50 |
 
-With those 50 ms, the first two miss their targets, and the third just holds. The distances stand in the way: after the east's loss the west waits twice for the south, which is 170 ms away. The benchmark's `--timings` now gives the whole figure for each 5 s.
+With those 50 ms, the first two miss their targets, and the third just holds. The distances stand in the way: after the east's loss the west waits twice for the south, which is 170 ms away. The benchmark's `--timings` now gives the whole figure for each 5 s. In one run on real machines it was 344 to 370 ms from 5 s on until the loss, at 2,000 a second beside bots.
 
 **In 50 staged losses the gap was 270; 274; 343,** against a target of 500. With those stops it was 274; 399; 713. On real machines, with sharp cuts and before this entry's changes, four losses gave 349, 448, 502 and 615. The second and the fourth had a robbed voter, and in the fourth it gave up 180 ms after the others.
 
 With syncs of 20 ms the p99 is 425 to 438. `3cf1f59e` does not run in virtual time. On real processes, [entry 170](170-the-pace-of-the-log.md) has one run each: a wait of 767, against 1,135 with rotating leaders.
 
+## A staging that hung
+
+In about 1 of 350 runs, a test of `lost_votes.rs` waited in vain for its first two votes. In the one that we traced, a replica voted 0.5 ms after its link came up, and we infer that the vote was dropped. A real leader's first beat has it repeated, but the tests' stand-in sends no beats. It now proposes only over a link that is 300 ms old, and 1,001 runs then passed. To wait for a replica's beat would have emptied the test of a disk that hangs.
+
 ## What is left
 
+- **A needed replica that is too slow for the load takes the log with it.** On real machines, with a fifth of its speed after the east's loss, the run waited 41 s in one run before bug 993's fix and 66 s in one after it, with gaps of up to 7.6 s. Both kept every promise. With 60% stolen, 2,000 a second without bots waited 1.3 s.
+- At 4,000 a second, with two other replicas robbed, a leader with at most 17% stolen was deposed once, for a gap of 403 ms. We did not find out why.
 - A new term's second block still waits 170 ms for the first's quorum.
 - A proposal that cannot carry all that a voter may lack should carry the oldest, since the newest are mostly on their way.
 - [Bug 641](bugs/641-former-replicas-began-a-rival-log.md) and the weaker promises of [entry 175](175-a-leaders-share-and-quota.md) are as they were.

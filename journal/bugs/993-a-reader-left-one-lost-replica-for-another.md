@@ -8,6 +8,6 @@
 
 **Fix.** When a reader leaves a source that owes it blocks, each replica that has been silent meanwhile must answer again before it is chosen, unless it has shown the highest block.
 
-**Test.** `a_near_replica_that_fell_silent_with_the_source_is_not_chosen_until_it_answers`, which plays the rule alone.
+**Test.** `a_near_replica_that_fell_silent_with_the_source_is_not_chosen_until_it_answers`, which plays the rule alone. On real machines, with Europe's replica robbed on purpose, all 20 signers there went from one lost replica to the other before the fix, and 19 of 20 did not after it. That is one run each.
 
 **Left.** Such a reader still loses about a second. Its source owes nothing until the log grows again, and then has 150 ms and three round trips. In that run it also took 1.4 s to catch up over a new connection, which we have not explained.
