@@ -21,7 +21,7 @@ An outsider could also raise "More is asked than can be served" by sending a bod
 | never, as before | 0 of 47 | | The p99 was typically 3.15 times the ledger's |
 | it is turned away while two of its own wait | 40 of 46; 41 of 44 | | Honest accounts with a short burst were set apart, and a forger could bring that about |
 | four valid ones are turned away while another waits | 37 of 46 | 34 of 44; 27 of 47 | Some bots queue for seconds and are seldom turned away. One such bot is 1% of the samples |
-| **in a crowd, four valid ones come in quick succession while another is open** | 21 of 47; 26 of 47 | **45 of 45**; 19 of 44 on starved cores | See below |
+| **in a crowd, four valid ones come in quick succession while another is open** | 21 of 47; 26 of 47 | **45 of 45; 47 of 47; 46 of 46.** 19 of 44 on starved cores | See below |
 
 **It does not always agree.** The median was within 3% in every answer that we read, but on starved cores. The p99 misses in two ways.
 

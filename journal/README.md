@@ -267,3 +267,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 296 | [The forecast's two misses](296-the-forecasts-two-misses.md) | Its payouts take coins, and its 99% are of what the books hold. | Yes |
 | 270 | [A pace that confirmed itself](270-a-pace-that-confirmed-itself.md) | Gateways keep to ten unsigned payouts, and to six beside a flood. | Yes |
 | 310 | [A second reading of the last changes](310-a-second-reading-of-the-last-changes.md) | Two faults are mended and two are left. Few checks are milder, each with its reason. | |
+| 297 | [What operators were shown](297-what-operators-were-shown.md) | Each slow case is named and cleared within 11 s, and a calm hour raised nothing. | |
