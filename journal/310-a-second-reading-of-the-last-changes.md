@@ -34,16 +34,22 @@ A model that wrote none of the code read the changes since `b4f9be67`, and the t
 | `storm/judge.py`, `conformance/deferrals.py` | Moved, and now stricter about a long queue. F3 is milder by the documented price of an eviction, which it computes |
 | `check/openings.rs` | It follows the rule that replaced stamps. As [entry 120](120-naming-early-payments.md) says, it cannot tell that a tip is too low |
 | `play/judge.rs` | Milder than at `3cf1f59e`, for the pins that P4 excepts ([bug 94](bugs/94-spends-that-a-reorganisation-returns.md)). We found no wider excuse |
-| `lost_votes.rs` | Stricter: one known bug must now pass. Its stand-in leader waits 300 ms before it proposes, since it sends no beat that would have a lost vote repeated. No assertion moved |
+| `lost_votes.rs` | Stricter: one known bug must now pass. Its stand-in leader waits 300 ms before it proposes, since it sends no beat that would have a lost vote repeated. No assertion moved, and [we see no fault that this hides](#the-stand-ins-wait) |
 | both `resupply.rs` | As strict. Half a journal is lost in place of files that are gone |
 | both tests' `addresses.rs` | Stricter: two known bugs must now pass |
 | `planted-bugs.patch` | All earlier bugs remain, and seven are new |
 | `replicas.py` | One bug was dropped as uncaught ([entry 177](177-tests-of-the-logs-liars.md)), and one may be caught by either of two assertions |
 | `full_backlog_2.py` | Stricter: it probes during the flood, and judges the worst of three kinds |
-| `shedding.rs`, `pace.rs`, `line.rs`, `rush.rs` | They assert the new rules as exactly. No bound of `rush.rs` was loosened |
+| `shedding.rs`, `pace.rs`, `line.rs`, `rush.rs` | They assert the new rules as exactly. No bound of `rush.rs` was loosened, also when its model began to report a payout's whole time, as a coordinator does |
 | `waits/tests.rs`, `slow.py`, `prices.py`, `tamper.py`, `proof.py` | As strict, or stricter |
 | `bench/vault/forecasts.rs` | **Milder, with the promise:** the forecast's 99% and their measure both leave out unsettled deposits. Retirement and cost still count them |
 | Outside scripts | G2 is stricter. **G8 no longer tests its first fault,** since the script adds the opening balance itself. M1 waits for 16,000 moves, and not 40,000, since the rules keep no more pending |
+
+## The stand-in's wait
+
+A replica repeats its open votes when a peer first echoes its beat, and after each pause of over 80 ms. An echo shows that the link carries both ways, so the repeat cannot fall into the moment that lost the vote. The stand-in echoes nothing, so the test lacked what the product relies on. A planted bug shows in virtual time that the repeat is needed.
+
+The dropped vote is [inferred from one trace](276-a-needed-voter-that-is-behind.md#a-staging-that-hung). A link that breaks and returns within 80 ms could still lose a vote unrepeated, which costs at most a change of leader.
 
 ## Ignored tests that CI never runs
 
