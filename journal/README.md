@@ -268,3 +268,4 @@ Each numbered file records one decision: the problem, the options with their fig
 | 270 | [A pace that confirmed itself](270-a-pace-that-confirmed-itself.md) | Gateways keep to ten unsigned payouts, and to six beside a flood. | Yes |
 | 310 | [A second reading of the last changes](310-a-second-reading-of-the-last-changes.md) | Two faults are mended and two are left. Few checks are milder, each with its reason. | |
 | 297 | [What operators were shown](297-what-operators-were-shown.md) | Each slow case is named and cleared within 11 s, and a calm hour raised nothing. | |
+| 290 | [The last outside check of rules 5](290-the-last-outside-check.md) | No loss or wrong answer on the last code, four bugs fixed before it, and a verdict for all 93 earlier scripts. | Yes |

@@ -2,7 +2,7 @@
 
 **Status:** fixed before any release.
 
-**Found** by `edges.py` in entry 290, which compares each answer of a gateway that started from a trusted snapshot with a whole one's.
+**Found** by `edges.py` in [entry 290](../290-the-last-outside-check.md), which compares each answer of a gateway that started from a trusted snapshot with a whole one's.
 
 **Seen.** An announced request with an id 60 days ahead was cancelled. The restored gateway said `archived` to the request, and 404 to its proof, which means "ask again in a moment". It would have said so until the id expired. Nothing could be paid twice, since a 404 proves nothing.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed before any release.
 
-**Found** in entry 290, by the first upgrade from rules 4 in which a bridge used order numbers beside the released `custody account`. [Entry 200](../200-an-account-that-a-bridge-can-trust.md) knew the cause, and had left it to the changelog.
+**Found** in [entry 290](../290-the-last-outside-check.md), by the first upgrade from rules 4 in which a bridge used order numbers beside the released `custody account`. [Entry 200](../200-an-account-that-a-bridge-can-trust.md) knew the cause, and had left it to the changelog.
 
 **Seen.** Two of the released client's transfers were accepted, and it said for two minutes that "the proof is malformed", and gave up. It would have said so for ever. It never gave a wrong answer.
 
