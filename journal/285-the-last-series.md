@@ -61,3 +61,27 @@ One more run had no loss and no figures, since the hosts lacked `nft`, and its l
 - **`catching_up` was otherwise rare.** The hard case's 42 all came from the gateway that had been cut off, and were true.
 - **A needed replica at a fifth of its speed cannot carry the run.** Two rounds of votes take 730 to 910 ms in place of 280, fewer are paid than are sent, and the wait grows for as long as that lasts. The reader's mend does not help: that run was the worse of the two.
 - **After a loss, signing has hiccups of about 450 ms,** two or three times a minute, also while the machines idle. That is a session's timeout. They and not the loss made the worst 5 s of both runs at 2,000 a second.
+
+## The series, at `c705ff3b`
+
+The pool could not start 256 machines at once. Ten minutes later we got 143, and then 113 more. The run had 123 of them, and the other rows ran beside it on the rest.
+
+**Every run kept every promise and refused nothing.** Each loss took the leader. Bold is the median of three. No run is left out.
+
+| | Wait, ms | p99 | Median | Key, s | Sweep, s | Longest gap | Stolen: signers | replicas | gateways | ledgers | load |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| *the run:* target | 1,500 |  |  |  | 1.25 of its limit | | | | | | |
+| [first](285-tables/run-1.md) | 1,923 | 1,211 | 697 | 1.41 | 262, or 1.04 | 373 | 1; 16 | 2; 16 | 2; 16 | 1; 5 | 5 |
+| *the hard case, east lost:* target | 900 |  | 550 | 1.6 | 33 | | | | | | |
+| [first](285-tables/east-1.md) | 818 | 757 | 532 | 1.20 | 27.7 | 384 | 1; 48 | 4; 14 | 1; 10 | 1; 21 | 2 |
+| [second](285-tables/east-2.md) | **826** | 770 | 530 | 1.14 | 27.9 | 402 | 1; 36 | 3; 14 | 0; 7 | 2; 22 | 7 |
+| [third](285-tables/east-3.md) | 842 | 809 | 507 | 1.30 | 28.0 | 401 | 1; 44 | 2; 7 | 1; 4 | 1; 45 | 10 |
+| *the same, west lost* | 900 |  | 550 | 1.6 | 33 | | | | | | |
+| [first](285-tables/west-1.md) | 727 | 656 | 506 | 1.20 | 27.7 | 383 | 1; 30 | 1; 6 | 0; 5 | 4; 20 | 4 |
+| [second](285-tables/west-2.md) | 824 | 678 | 520 | 1.40 | 27.4 | 406 | 1; 18 | 3; 8 | 1; 14 | 3; 18 | 3 |
+| *4,000 a second:* target |  | 900 |  |  |  | | | | | | |
+| [first](285-tables/rate-1.md) | 5,485 | 3,375 | 905 |  |  | 117 | 1; 48 | 4; 10 | 1; 10 | 1; 30 | 13 |
+| [second](285-tables/rate-2.md) | 7,577 | 4,900 | 922 |  |  | 124 | 1; 38 | 3; 13 | 2; 11 | 8; 16 | 16 |
+| [third](285-tables/rate-3.md) | 6,454 | **4,645** | 967 |  |  | 127 | 1; 41 | 4; 17 | 2; 16 | 1; 22 | 10 |
+
+The series is still under way.
