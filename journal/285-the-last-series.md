@@ -64,14 +64,16 @@ One more run had no loss and no figures, since the hosts lacked `nft`, and its l
 
 ## The series, at `c705ff3b`
 
-The pool could not start 256 machines at once. Ten minutes later we got 143, and then 113 more. The run had 123 of them, and the other rows ran beside it on the rest.
+The pool could not start 256 machines at once. Ten minutes later we got 143, and then 113 more. The run had 123 of them, and the other rows ran beside it on the rest. For the west, an amendment first made its replica the leader.
 
-**Every run kept every promise and refused nothing.** Each loss took the leader. Bold is the median of three. No run is left out.
+**Every run kept every promise and refused nothing.** Each loss took the leader. It came 87 to 89 s into the run's sweep, and 12 to 15 s into the others', but 17 s in the west's third. Bold is the median of three. No run is left out.
 
 | | Wait, ms | p99 | Median | Key, s | Sweep, s | Longest gap | Stolen: signers | replicas | gateways | ledgers | load |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | *the run:* target | 1,500 |  |  |  | 1.25 of its limit | | | | | | |
 | [first](285-tables/run-1.md) | 1,923 | 1,211 | 697 | 1.41 | 262, or 1.04 | 373 | 1; 16 | 2; 16 | 2; 16 | 1; 5 | 5 |
+| [second](285-tables/run-2.md) | **1,815** | 1,345 | 706 | 1.65 | 260, or 1.04 | 359 | 1; 24 | 2; 15 | 4; 27 | 1; 8 | 12 |
+| [third](285-tables/run-3.md) | 1,216 | 889 | 706 | 1.49 | 260, or 1.03 | 419 | 1; 31 | 2; 13 | 5; 23 | 3; 8 | 8 |
 | *the hard case, east lost:* target | 900 |  | 550 | 1.6 | 33 | | | | | | |
 | [first](285-tables/east-1.md) | 818 | 757 | 532 | 1.20 | 27.7 | 384 | 1; 48 | 4; 14 | 1; 10 | 1; 21 | 2 |
 | [second](285-tables/east-2.md) | **826** | 770 | 530 | 1.14 | 27.9 | 402 | 1; 36 | 3; 14 | 0; 7 | 2; 22 | 7 |
@@ -79,9 +81,89 @@ The pool could not start 256 machines at once. Ten minutes later we got 143, and
 | *the same, west lost* | 900 |  | 550 | 1.6 | 33 | | | | | | |
 | [first](285-tables/west-1.md) | 727 | 656 | 506 | 1.20 | 27.7 | 383 | 1; 30 | 1; 6 | 0; 5 | 4; 20 | 4 |
 | [second](285-tables/west-2.md) | 824 | 678 | 520 | 1.40 | 27.4 | 406 | 1; 18 | 3; 8 | 1; 14 | 3; 18 | 3 |
+| [third](285-tables/west-3.md) | **737** | 677 | 503 | 1.20 | 27.8 | 381 | 1; 28 | 4; 18 | 1; 7 | 2; 43 | 5 |
+| *2,000 a second, east lost:* target | 1,200 |  |  |  |  | | | | | | |
+| [first](285-tables/rate-east-1.md) | 1,125 | 1,033 | 681 | 1.21 | 29.2 | 435 | 1; 29 | 3; 12 | 1; 3 | 3; 38 | 5 |
+| [second](285-tables/rate-east-2.md) | **854** | 785 | 632 | 1.15 | 29.1 | 431 | 1; 18 | 2; 20 | 1; 3 | 1; 13 | 4 |
+| [third](285-tables/rate-east-3.md) | 845 | 790 | 643 | 1.10 | 29.0 | 392 | 1; 18 | 1; 4 | 1; 10 | 4; 9 | 8 |
 | *4,000 a second:* target |  | 900 |  |  |  | | | | | | |
 | [first](285-tables/rate-1.md) | 5,485 | 3,375 | 905 |  |  | 117 | 1; 48 | 4; 10 | 1; 10 | 1; 30 | 13 |
 | [second](285-tables/rate-2.md) | 7,577 | 4,900 | 922 |  |  | 124 | 1; 38 | 3; 13 | 2; 11 | 8; 16 | 16 |
 | [third](285-tables/rate-3.md) | 6,454 | **4,645** | 967 |  |  | 127 | 1; 41 | 4; 17 | 2; 16 | 1; 22 | 10 |
+| *the same, from another load machine* |  | 900 |  |  |  | | | | | | |
+| [first](285-tables/other-1.md) | 5,726 | 4,909 | 926 |  |  | 157 | 1; 48 | 3; 10 | 1; 4 | 13; 20 | 13 |
+| [second](285-tables/other-2.md) | 1,513 | 800 | 562 |  |  | 123 | 1; 49 | 3; 11 | 1; 2 | 5; 32 | 17 |
+| [third](285-tables/other-3.md) | 2,859 | **2,337** | 695 |  |  | 145 | 1; 41 | 2; 6 | 0; 5 | 6; 25 | 13 |
+| *the first load machine, with `payouts_per_turn=8`* |  |  |  |  |  | | | | | | |
+| [first](285-tables/rate-eight-1.md) | 1,652 | 1,475 | 424 |  |  | 135 | 1; 46 | 3; 15 | 1; 2 | 3; 12 | 4 |
+| [second](285-tables/rate-eight-2.md) | 1,712 | 1,453 | 425 |  |  | 129 | 1; 42 | 3; 16 | 1; 52 | 1; 13 | 3 |
+| *the hard case, ten signers robbed of 75%* |  |  |  |  |  | | | | | | |
+| [first](285-tables/slow-1.md) | 955 | 838 | 618 | 1.29 | 28.2 | 412 | 1; 41 | 2; 9 | 0; 5 | 3; 9 | 3 |
 
 The series is still under way.
+
+In the run a signer peaked at 1,307 MiB. After each run one was killed, and was ready again in 3.6, 5.4 and 4.8 s.
+
+## Where the time goes
+
+These are the median runs. Their tables have all phases and stages: [the run](285-tables/run-2.md), [the hard case](285-tables/east-2.md).
+
+| | The run | Its limit | The hard case | Its limit | How that is counted |
+|---|---|---|---|---|---|
+| the median wait, ms | 706 | 245 | 530 | 275 | the delays alone, before the loss |
+| the wait, ms | 1,815 | 470 | 826 | 470 | the same after it. A change of leader makes it 650 |
+| key generation, s | 1.65 | 0.89 | 1.14 | 0.92 | three rounds of the log, and one of signing |
+| the sweep, s | 260 | 251 | 27.9 | 28.2 | our vbytes, at the pace of the ledger's blocks |
+
+| Half; 90%; the last | The run | The hard case |
+|---|---|---|
+| posted its dealing, s | 0.39; 0.43; 0.48 | 0.20; 0.23; 0.26 |
+| proved its share, s | 1.52; 1.55; 1.59 | 1.04; 1.07; 1.09 |
+| coins swept, s | 128; 238; 264 | 14.8; 25.1; 45.2 |
+| has synced a block, ms from its proposal | 324; 354; 362 | 321; 344; 348 |
+| has answered for a payout, ms | 163; 211; 222 | 77; 92; 97 |
+| has answered for a sweep, ms | 91; 129; 414 | 110; 138; 159 |
+
+| Means, ms | The run: typical | Slowest 1% | The hard case: typical | Slowest 1% |
+|---|---|---|---|---|
+| in the client, and to a gateway | 38 | 96 | 27 | 59 |
+| in the gateway, or deferred | 5 | **165** | 0 | 0 |
+| to the leader, and into a proposal that holds | 37 | 48 | 32 | 69 |
+| its batch waits for a block | 39 | 76 | 29 | 102 |
+| two rounds of votes | **277** | 307 | **232** | **298** |
+| delivered, applied and synced | 20 | 43 | 13 | 15 |
+| earlier payouts | 191 | **647** | 45 | 85 |
+| the answers that sign | 84 | 117 | 126 | 147 |
+| submitted and taken | 18 | 19 | 19 | 20 |
+| unexplained | −2 | −3 | −3 | −3 |
+| **the wait** | 706 | 1,515 | 519 | 793 |
+
+| The median machine until 90% were swept, %: computing; stolen; on disk; idle | The run | The hard case |
+|---|---|---|
+| a signer | 48; 1.5; 0.3; 51 | 41; 0.8; 0.2; 57 |
+| a replica | 38; 2.4; 0.4; 61 | 27; 3.3; 0.3; 68 |
+| a gateway | 58; 3.7; 0.1; 32 | 11; 0.3; 0; 86 |
+
+Computing includes the tunnels' sending. In the run a signer sent 4 MB/s, a replica 13 and a gateway 6. Machines mostly waited for distance. The last ones were mostly slower machines: in the run, one in Asia was last for 48% of the sweeps' sessions. In the hard case the last for payouts were in the south, by distance alone. Its last coins are deposits that had to mature.
+
+## What each change gained
+
+The old code did not run beside the series, and entry 220's machines lost more to other tenants: 1 to 3% of the median signer against 1 to 1.5%, and up to 62% of a replica against 20%. So only these can be told apart.
+
+| Change | Evidence |
+|---|---|
+| [The pace](270-a-pace-that-confirmed-itself.md) | With the same three robberies, a p99 of 783 to 838 in place of 3,240, in near forms of it. In the run's slowest 1%, 165 ms in the gateway in place of 477 |
+| [Readiness](275-a-gateway-that-only-lags.md) | No `catching_up` in three runs of the run, where one had 29,454 |
+| The reader's choice | 19 of 20 signers left the lost provider once, where all 20 had twice |
+| The sweep's mends, together | The run's sweep takes 1.04 times its limit in place of 1.28, and a signer 1,307 MiB in place of 1,733. The worst signer lost 17 to 31% of its time, and then 18 to 35% |
+| A sharp cut | Not the product's. The log's gap was 359 to 435 ms in the rows with a target, where it had been 200 to 2,500. Part of the hard case's gain may be that |
+
+## What stands in the way
+
+1. **The run: a pause of any one of 67 signers.** After the loss all are needed. Of 171 windows, three had a p99 over 1,500, and the median one had 810. The loss itself cost 934 to 1,401. In the first run, 105 s after it, blocks were final as usual but were confirmed a second late. In the second, 12 s after it, payouts came 0.8 s late, and took 6 s to recover. **We did not find which member paused, or why:** no signer logged anything in the first, and the tables keep no single session. A snapshot had ended 1.6 s before the first, and none was near the second. No design can spare a needed member. What is left is to recover faster, with more payouts to a turn or nothing for bots meanwhile.
+2. **4,000 a second: turns carry only 4,200 on these machines.** With a queue standing, 14.8 to 15.2 payouts were signed a second, while signers were 80% idle. So a second's backlog takes 20 s to drain, and the eight busy accounts bear it: the log defers them, and gateways tell them `busy`.
+   - **The first three runs' load machine was spoiled.** It needed 910 µs a request, where the first loan's needed 550, and its own schedule was 630 to 790 ms late at the step. That made the backlog.
+   - Another load machine kept its schedule within 76 ms, and two of three runs still missed. In the worst, turns carried only 3,600 to 3,900, with 26 to 47% stolen from the members that were most often last.
+   - With `payouts_per_turn=8` and the spoiled machine, the same backlog was gone within 5 s, and all later windows had 494 to 606 ms. So the chain of turns is the limit. Those runs miss by their first 5 s.
+   - The first loan's machines met the target in four of five runs with a new pace. **None of those had the landed setting,** so we cannot rule out that it does harm.
+3. **A needed replica at a fifth of its speed** stops the run from keeping up, as the first loan showed. Nothing has mended that.
