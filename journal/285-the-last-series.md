@@ -1,5 +1,17 @@
 # 285. The last series
 
+**The hard case now meets its targets, whichever provider is lost. The run and 4,000 a second still miss theirs.** Every run kept every promise.
+
+| The median of three runs | Target | [Entry 220](220-the-run-measured.md) | Now |
+|---|---|---|---|
+| the hard case, east; west, ms | 900 | 1,014; 1,035 | 826; 737 |
+| its median, ms | 550 | 577; 531 | 530; 506 |
+| 128 signers, ms | 1,000 | 901 | 977, with one run of 2,088 |
+| 2,000 a second, east lost, ms | 1,200 | 1,022 | 854 |
+| **4,000 a second, p99 in ms** | 900 | 2,013 | **4,645,** or 2,337 from a sound load machine |
+| **the run, ms** | 1,500 | 2,005 | **1,815** |
+| its sweep over its limit | 1.25 | 1.28 | 1.04 |
+
 ## The questions
 
 These were written before the machines were borrowed. One host cannot answer them: its 32 vCPUs are full as a sweep begins, and the run needs 180 GB.
@@ -64,9 +76,9 @@ One more run had no loss and no figures, since the hosts lacked `nft`, and its l
 
 ## The series, at `c705ff3b`
 
-The pool could not start 256 machines at once. Ten minutes later we got 143, and then 113 more. The run had 123 of them, and the other rows ran beside it on the rest. For the west, an amendment first made its replica the leader.
+The pool could not start 256 machines at once. Ten minutes later we got 143, and then 113 more. They took 528 core-hours, and the failed start 34. The run had 123 of them, and the other rows ran beside it on the rest. For the west, an amendment first made its replica the leader.
 
-**Every run kept every promise and refused nothing.** Each loss took the leader. It came 87 to 89 s into the run's sweep, and 12 to 15 s into the others', but 17 s in the west's third. Bold is the median of three. No run is left out.
+**Every run kept every promise and refused nothing.** Each loss took the leader. It came 87 to 92 s into the run's sweep, and 12 to 15 s into the others', but 17 s in the west's third. Bold is the median of three. No run is left out.
 
 | | Wait, ms | p99 | Median | Key, s | Sweep, s | Longest gap | Stolen: signers | replicas | gateways | ledgers | load |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -74,6 +86,8 @@ The pool could not start 256 machines at once. Ten minutes later we got 143, and
 | [first](285-tables/run-1.md) | 1,923 | 1,211 | 697 | 1.41 | 262, or 1.04 | 373 | 1; 16 | 2; 16 | 2; 16 | 1; 5 | 5 |
 | [second](285-tables/run-2.md) | **1,815** | 1,345 | 706 | 1.65 | 260, or 1.04 | 359 | 1; 24 | 2; 15 | 4; 27 | 1; 8 | 12 |
 | [third](285-tables/run-3.md) | 1,216 | 889 | 706 | 1.49 | 260, or 1.03 | 419 | 1; 31 | 2; 13 | 5; 23 | 3; 8 | 8 |
+| *the same, with `payouts_per_turn=8`* |  |  |  |  |  | | | | | | |
+| [first](285-tables/eight-1.md) | 1,481 | 798 | 612 | 1.31 | 268, or 1.04 | 774 | 1; 25 | 2; 21 | 4; 22 | 1; 9 | 4 |
 | *the hard case, east lost:* target | 900 |  | 550 | 1.6 | 33 | | | | | | |
 | [first](285-tables/east-1.md) | 818 | 757 | 532 | 1.20 | 27.7 | 384 | 1; 48 | 4; 14 | 1; 10 | 1; 21 | 2 |
 | [second](285-tables/east-2.md) | **826** | 770 | 530 | 1.14 | 27.9 | 402 | 1; 36 | 3; 14 | 0; 7 | 2; 22 | 7 |
@@ -82,6 +96,10 @@ The pool could not start 256 machines at once. Ten minutes later we got 143, and
 | [first](285-tables/west-1.md) | 727 | 656 | 506 | 1.20 | 27.7 | 383 | 1; 30 | 1; 6 | 0; 5 | 4; 20 | 4 |
 | [second](285-tables/west-2.md) | 824 | 678 | 520 | 1.40 | 27.4 | 406 | 1; 18 | 3; 8 | 1; 14 | 3; 18 | 3 |
 | [third](285-tables/west-3.md) | **737** | 677 | 503 | 1.20 | 27.8 | 381 | 1; 28 | 4; 18 | 1; 7 | 2; 43 | 5 |
+| *128 signers:* target | 1,000 |  |  |  |  | | | | | | |
+| [first](285-tables/most-1.md) | **977** | 795 | 560 | 1.46 | 27.9 | 434 | 3; 46 | 3; 32 | 2; 24 | 2; 18 | 3 |
+| [second](285-tables/most-2.md) | 912 | 799 | 582 | 1.39 | 27.6 | 387 | 1; 47 | 4; 7 | 1; 17 | 1; 20 | 2 |
+| [third](285-tables/most-3.md) | 2,088 | 1,954 | 562 | 1.52 | 27.8 | 633 | 1; 34 | 8; 57 | 1; 11 | 2; 20 | 2 |
 | *2,000 a second, east lost:* target | 1,200 |  |  |  |  | | | | | | |
 | [first](285-tables/rate-east-1.md) | 1,125 | 1,033 | 681 | 1.21 | 29.2 | 435 | 1; 29 | 3; 12 | 1; 3 | 3; 38 | 5 |
 | [second](285-tables/rate-east-2.md) | **854** | 785 | 632 | 1.15 | 29.1 | 431 | 1; 18 | 2; 20 | 1; 3 | 1; 13 | 4 |
@@ -94,13 +112,21 @@ The pool could not start 256 machines at once. Ten minutes later we got 143, and
 | [first](285-tables/other-1.md) | 5,726 | 4,909 | 926 |  |  | 157 | 1; 48 | 3; 10 | 1; 4 | 13; 20 | 13 |
 | [second](285-tables/other-2.md) | 1,513 | 800 | 562 |  |  | 123 | 1; 49 | 3; 11 | 1; 2 | 5; 32 | 17 |
 | [third](285-tables/other-3.md) | 2,859 | **2,337** | 695 |  |  | 145 | 1; 41 | 2; 6 | 0; 5 | 6; 25 | 13 |
-| *the first load machine, with `payouts_per_turn=8`* |  |  |  |  |  | | | | | | |
+| *4,000 a second from the first load machine, with `payouts_per_turn=8`* |  |  |  |  |  | | | | | | |
 | [first](285-tables/rate-eight-1.md) | 1,652 | 1,475 | 424 |  |  | 135 | 1; 46 | 3; 15 | 1; 2 | 3; 12 | 4 |
 | [second](285-tables/rate-eight-2.md) | 1,712 | 1,453 | 425 |  |  | 129 | 1; 42 | 3; 16 | 1; 52 | 1; 13 | 3 |
 | *the hard case, ten signers robbed of 75%* |  |  |  |  |  | | | | | | |
-| [first](285-tables/slow-1.md) | 955 | 838 | 618 | 1.29 | 28.2 | 412 | 1; 41 | 2; 9 | 0; 5 | 3; 9 | 3 |
+| [first](285-tables/slow-1.md) | **955** | 838 | 618 | 1.29 | 28.2 | 412 | 1; 41 | 2; 9 | 0; 5 | 3; 9 | 3 |
+| [second](285-tables/slow-2.md) | 1,022 | 852 | 647 | 1.31 | 28.1 | 454 | 1; 39 | 5; 23 | 2; 5 | 1; 11 | 2 |
+| [third](285-tables/slow-3.md) | 900 | 871 | 594 | 1.30 | 28.4 | 426 | 1; 28 | 1; 28 | 0; 13 | 1; 21 | 1 |
+| *the hard case, 1% of all packets lost* |  |  |  |  |  | | | | | | |
+| [first](285-tables/lossy-1.md) | 2,358 | 1,809 | 865 | 1.61 | 32.3 | 833 | 1; 59 | 2; 46 | 0; 19 | 2; 24 | 1 |
+| *5,000 a second* |  |  |  |  |  | | | | | | |
+| [first](285-tables/five-1.md) | 18,902 | 15,280 | 3,905 |  |  | 130 | 3; 31 | 3; 14 | 3; 6 | 6; 18 | 8 |
 
-The series is still under way.
+- **The three runs from another load machine came after we had seen the first three.** They ask whether that machine was the cause, and do not replace them.
+- Seventeen of the 128 signers ran on machines of the run. In their first run, its idle signers were still there.
+- The ten robbed signers were all outside the east. The 1% of packets were lost inside providers too, and on the way to the miner.
 
 In the run a signer peaked at 1,307 MiB. After each run one was killed, and was ready again in 3.6, 5.4 and 4.8 s.
 
@@ -148,7 +174,7 @@ Computing includes the tunnels' sending. In the run a signer sent 4 MB/s, a repl
 
 ## What each change gained
 
-The old code did not run beside the series, and entry 220's machines lost more to other tenants: 1 to 3% of the median signer against 1 to 1.5%, and up to 62% of a replica against 20%. So only these can be told apart.
+The old code did not run beside the series, and entry 220's machines lost more to other tenants: 1 to 3% of the median signer against about 1%, and up to 62% of a replica against 20% in the rows of 100 signers that have a target. So only these can be told apart.
 
 | Change | Evidence |
 |---|---|
@@ -156,14 +182,19 @@ The old code did not run beside the series, and entry 220's machines lost more t
 | [Readiness](275-a-gateway-that-only-lags.md) | No `catching_up` in three runs of the run, where one had 29,454 |
 | The reader's choice | 19 of 20 signers left the lost provider once, where all 20 had twice |
 | The sweep's mends, together | The run's sweep takes 1.04 times its limit in place of 1.28, and a signer 1,307 MiB in place of 1,733. The worst signer lost 17 to 31% of its time, and then 18 to 35% |
-| A sharp cut | Not the product's. The log's gap was 359 to 435 ms in the rows with a target, where it had been 200 to 2,500. Part of the hard case's gain may be that |
+| A sharp cut | Not the product's. The log's gap was 359 to 435 ms at all losses but one in the rows with a target, where it had been 200 to 2,500. Part of the hard case's gain may be that |
 
 ## What stands in the way
 
-1. **The run: a pause of any one of 67 signers.** After the loss all are needed. Of 171 windows, three had a p99 over 1,500, and the median one had 810. The loss itself cost 934 to 1,401. In the first run, 105 s after it, blocks were final as usual but were confirmed a second late. In the second, 12 s after it, payouts came 0.8 s late, and took 6 s to recover. **We did not find which member paused, or why:** no signer logged anything in the first, and the tables keep no single session. A snapshot had ended 1.6 s before the first, and none was near the second. No design can spare a needed member. What is left is to recover faster, with more payouts to a turn or nothing for bots meanwhile.
+1. **The run: a pause of any one of 67 signers.** After the loss all are needed. Of 171 windows, three had a p99 over 1,500, and the median one had 810. The loss itself cost 934 to 1,401. In the first run, 105 s after it, blocks were final as usual but were confirmed a second late. In the second, 12 s after it, payouts came 0.8 s late, and took 6 s to recover. **We did not find which member paused, or why:** no signer logged anything unusual in the first, and the tables keep no single session. A snapshot had ended 1.6 s before the first, and none was near the second. No design can spare a needed member. What is left is to recover faster, with more payouts to a turn or nothing for bots meanwhile.
+   - **With `payouts_per_turn=8` the run waited 1,481 ms,** in one run. Only the loss's window was over 1,000, and the log's gap there was 774 ms, behind a first block of 464 kB. The slowest 1% waited 172 ms for earlier payouts in place of 647. Bots then got 1,760 payments a second in place of 1,000. One run cannot show that it would have met a pause better.
 2. **4,000 a second: turns carry only 4,200 on these machines.** With a queue standing, 14.8 to 15.2 payouts were signed a second, while signers were 80% idle. So a second's backlog takes 20 s to drain, and the eight busy accounts bear it: the log defers them, and gateways tell them `busy`.
    - **The first three runs' load machine was spoiled.** It needed 910 µs a request, where the first loan's needed 550, and its own schedule was 630 to 790 ms late at the step. That made the backlog.
    - Another load machine kept its schedule within 76 ms, and two of three runs still missed. In the worst, turns carried only 3,600 to 3,900, with 26 to 47% stolen from the members that were most often last.
    - With `payouts_per_turn=8` and the spoiled machine, the same backlog was gone within 5 s, and all later windows had 494 to 606 ms. So the chain of turns is the limit. Those runs miss by their first 5 s.
-   - The first loan's machines met the target in four of five runs with a new pace. **None of those had the landed setting,** so we cannot rule out that it does harm.
+   - The first loan's machines met the target in three of four runs with a new pace. **None of those had the landed setting,** so we cannot rule out that it does harm.
 3. **A needed replica at a fifth of its speed** stops the run from keeping up, as the first loan showed. Nothing has mended that.
+4. **One run of 128 signers waited 2,088 ms,** though the median of three meets the target. A replica had 57% of its time stolen. The burst at the loss was accepted in 0.3 s, and its batch then waited 1,070 ms for the block that closed it. **That is unexplained.**
+5. **Beyond the targets,** 5,000 a second breaks at the turns: 3,900 were paid, and the queue grew. With 1% of packets lost, the slowest requests' batches again wait 740 ms for a block, as in entry 220. Ten signers at a quarter of their speed cost the hard case 130 ms.
+
+**Not measured:** the old code beside the new, a second run with `payouts_per_turn=8`, longer distances, thin links and slow disks. The new commands of `lab/hosts` have no test but these runs and a rehearsal on one host.
