@@ -8,7 +8,7 @@
 | its median, ms | 550 | 577; 531 | 530; 506 |
 | 128 signers, ms | 1,000 | 901 | 977, with one run of 2,088 |
 | 2,000 a second, east lost, ms | 1,200 | 1,022 | 854 |
-| **4,000 a second, p99 in ms** | 900 | 2,013 | **4,645,** or 2,337 from a sound load machine |
+| **4,000 a second, p99 in ms** | 900 | 2,013 | **4,645,** or 2,337 from another load machine |
 | **the run, ms** | 1,500 | 2,005 | **1,815** |
 | its sweep over its limit | 1.25 | 1.28 | 1.04 |
 
