@@ -126,6 +126,8 @@ Each numbered file records one decision: the problem, the options with their fig
 | 188 | [Closing batches, and racing teams](188-closing-and-racing.md) | A batch closes by its list's round trip. Teams that leave a few out gain a seventh of the rate. | The teams are a patch; 230 changes the rule |
 | 230 | [Fewer sessions, and turns while members leave](230-fewer-sessions.md) | Far leads stand by, a spare team counts on leavers, and nobody asks from blocks that are not final. | Yes |
 | 231 | [A gate on an idle machine](231-a-gate-on-an-idle-machine.md) | A sweep does not stop for payouts while its machine is far from busy. | Yes |
+| 280 | [The start of a sweep on a full host](280-the-start-of-a-sweep.md) | A sweep waits up to 1.5 s at its start while its machine is full, and asks for no poll that it can do without. Maturing coins count toward a snapshot. | Yes |
+| 284 | [The last series on one host](284-the-last-series-on-one-host.md) | The rows of one host, in turn with the last release. | |
 | 149 | [One rule for the sweep's threads](149-one-rule-for-the-sweep.md) | They stop for a payout only as far as they have waited for processors. That halves a sweep on real machines, and costs a hundred signers on one host. | Yes |
 | 150 | [Slow members in a sweep](150-slow-members-in-a-sweep.md) | A member that is late is the last choice for n times its delay, and the next nonces are ordered ahead. | Yes |
 | 151 | [Where a signer's time goes](151-where-a-signers-time-goes.md) | Three fifths go on following the log, and key generation waits for the log too. Neither was cut. | Yes |
