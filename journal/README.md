@@ -271,3 +271,5 @@ Each numbered file records one decision: the problem, the options with their fig
 | 310 | [A second reading of the last changes](310-a-second-reading-of-the-last-changes.md) | Two faults are mended and two are left. Few checks are milder, each with its reason. | |
 | 297 | [What operators were shown](297-what-operators-were-shown.md) | Each slow case is named and cleared within 11 s, and a calm hour raised nothing. | |
 | 290 | [The last outside check of rules 5](290-the-last-outside-check.md) | No loss or wrong answer on the last code, four bugs fixed before it, and a verdict for all 93 earlier scripts. | Yes |
+| 312 | [One build of each library](312-one-build-of-each-library.md) | CI's builds share their dependencies, and take it under 30 minutes. | Yes |
+| 313 | [Figures of older code](313-figures-of-older-code.md) | What the performance page no longer has. | |
