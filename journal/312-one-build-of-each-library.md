@@ -16,8 +16,9 @@ A second reader found that the copy could run while another step wrote to its so
 |---|---|---|---|
 | `1592e4ab`, with dependencies built, beside the outside check | 71 of 71 | 1,802 | |
 | the same code in a new clone, with no earlier release built, on a quiet host | 71 of 71 | 1,631 | 20.0 |
+| the same, with libraries linked and not copied | 71 of 71 | 1,737 | 19.0 |
 
-Packages and crates were already downloaded in both. Libraries are now linked and not copied, to save disk. The fuzzers still compile their own dependencies, since `syn` has other features there.
+Packages and crates were already downloaded in all. The last peak is by `du` every ten seconds: the run's own figure was 15.6, but other files were deleted meanwhile. The fuzzers still compile their own dependencies, since `syn` has other features there.
 
 ## Cycles of imports
 
