@@ -2,7 +2,7 @@
 
 A model that wrote none of the code ran it as real processes, under load and faults. **On the round's last code it found no loss, no wrong answer about money and no stall that lasted.** Before that it found four bugs and fixed them, and a second model read those fixes.
 
-[This patch](290-scripts.patch) has our scripts, and our changes to the earlier testers'. It goes on top of those of entries 165, 215, 240 and [265](265-an-outside-check-of-accounts-and-prices.md), whose list of promises stands. `scripts/last` plays the whole check.
+[This patch](290-scripts.patch) has our scripts, and our changes to the earlier testers'. It goes on top of those of entries 165, 215, 240 and [265](265-an-outside-check-of-accounts-and-prices.md), whose list of promises stands. `scripts/last` plays the whole check, with `$EARLIER_SCRIPTS` naming the folder of the earlier testers.
 
 ## The last check
 
